@@ -80,6 +80,8 @@ export interface PeerOptions extends Abortable {
   trust?: string;
   /** Publish and deliver, but never sit on the council: for a weak line or machine. */
   followOnly?: boolean;
+  /** Declare that no game runs here. Where the voters do, most other members decide which snapshot is sealed. */
+  noGame?: boolean;
   /** The UDP address to use, as `IP:PORT`. Any, by default. */
   listen?: string;
   /** The address that others should dial, when a forwarded port makes it differ from `listen`. */

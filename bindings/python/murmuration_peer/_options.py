@@ -57,6 +57,8 @@ class Options(TypedDict, total=False):
     """A member's `status().checkpoint`, to start from if no proofs lead on from this peer's log."""
     follow_only: bool
     """Publish and deliver, but never sit on the council: for a weak line or machine."""
+    no_game: bool
+    """Declare that no game runs here. Where the voters do, the other members decide snapshots."""
     trust_folder: bool
     """Take a copied directory for the latest there is: for one start, after a move."""
     counter_file: Path | None

@@ -17,7 +17,9 @@ def test_a_newcomer_gets_a_snapshot_although_the_only_voter_runs_no_game(tmp_pat
         "publisher_bytes_per_s": 2 << 20,
         "capacity_bytes_per_s": 5 << 20,
     }
-    server = Peer.host(tmp_path / "server", settings, listen=HERE, retention_bytes=1 << 20)
+    server = Peer.host(
+        tmp_path / "server", settings, listen=HERE, retention_bytes=1 << 20, no_game=True
+    )
     players = [
         Peer.join(server.ticket(), tmp_path / name, listen=HERE, retention_bytes=1 << 20)
         for name in ("ann", "bob", "cat")

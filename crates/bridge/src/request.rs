@@ -110,6 +110,8 @@ pub(crate) struct Start {
     counter_file: Option<PathBuf>,
     #[serde(default)]
     follow_only: bool,
+    #[serde(default)]
+    no_game: bool,
     trust: Option<String>,
     listen: Option<String>,
     advertise: Option<String>,
@@ -148,6 +150,7 @@ impl Start {
             options.join.push(parse("join", contact)?);
         }
         options.follow_only = self.follow_only;
+        options.no_game = self.no_game;
         options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?.or(options.trust);
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;

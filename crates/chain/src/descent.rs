@@ -189,6 +189,11 @@ impl Descent {
         self.departed.contains(&prefix(&peer.0))
     }
 
+    /// Whether a peer is one of the pin's trustees.
+    pub fn is_pinned(&self, peer: PeerId) -> bool {
+        self.pinned.iter().any(|it| peer.0.starts_with(&it.id))
+    }
+
     /// How recent it is, if it has reached trustees that are said to sit.
     pub fn reach(&self) -> Option<(HistoryId, Round)> {
         self.end.as_ref().map(|&(round, _)| (self.history, round))

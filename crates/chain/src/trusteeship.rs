@@ -146,6 +146,20 @@ impl Trusteeship {
         self.attestation.as_ref()
     }
 
+    /// Whether the trustees among those who `stay` can hand over by themselves, once those who `leave` have resigned.
+    pub fn can_do_without<'a>(
+        &self,
+        leave: impl Iterator<Item = &'a Member>,
+        stay: impl Iterator<Item = &'a Member>,
+    ) -> bool {
+        let Some(sitting) = &self.sitting else { return true };
+        let resigned = self.resignations.iter().map(|it| it.by.clone());
+        let gone = Vec::from_iter(resigned.chain(leave.filter_map(trustee)));
+        let left = Vec::from_iter(sitting.members.iter().filter(|it| !gone.contains(it)));
+        let signers = stay.filter_map(trustee).filter(|it| left.contains(&it)).count();
+        sitting.is_majority(signers, sitting.members.len() - left.len())
+    }
+
     /// Whether what was decoded can be used without a panic.
     pub(crate) fn is_sound(&self) -> bool {
         let count = self.sitting.as_ref().map_or(0, |it| it.members.len());

@@ -85,6 +85,10 @@ pub struct PeerArgs {
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
     pub follow_only: bool,
 
+    /// Declare that no game runs here; where the voters do, most other members decide which snapshot is sealed
+    #[arg(long, env = "MURMURATION_NO_GAME", value_parser = BoolishValueParser::new())]
+    pub no_game: bool,
+
     /// The most that this peer should upload for others, on average; the default is half of its line
     #[arg(long, value_name = "KBIT_S", env = "MURMURATION_UPLOAD_KBIT_S")]
     pub upload_kbit_s: Option<u32>,
@@ -200,6 +204,7 @@ impl PeerArgs {
         options.counter_file = self.counter_file.clone();
         options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);
         options.follow_only = self.follow_only;
+        options.no_game = self.no_game;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
         Ok(options)

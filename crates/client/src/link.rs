@@ -121,6 +121,7 @@ mod tests {
             mark,
             issued,
             gateways,
+            has_owners_list: false,
         }
         .to_string()
     }

@@ -47,11 +47,16 @@ pub struct Layout {
     pub issued: Option<Date>,
     #[serde(skip)]
     pub gateways: Vec<Address>,
+    /// The lasting contacts are the owner's list, and not only a host that has named itself.
+    #[serde(skip)]
+    pub has_owners_list: bool,
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&to_text(PREFIX, pack(&(self, self.mark, self.issued, &self.gateways))))
+        let mut bytes = pack(&(self, self.mark, self.issued, &self.gateways));
+        bytes.extend(self.has_owners_list.then_some(1));
+        f.write_str(&to_text(PREFIX, bytes))
     }
 }
 
@@ -64,8 +69,9 @@ impl FromStr for Layout {
             postcard::take_from_bytes(&bytes).map_err(|_| TicketError::OtherFormat)?;
         let (mark, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (issued, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let gateways = postcard::from_bytes(rest).unwrap_or_default();
-        Ok(Self { mark, issued, gateways, ..layout })
+        let (gateways, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let has_owners_list = postcard::from_bytes(rest).unwrap_or_default();
+        Ok(Self { mark, issued, gateways, has_owners_list, ..layout })
     }
 }
 

@@ -13,13 +13,16 @@ use crate::params::WINDOW;
 use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::catchup::Catchup;
-use crate::sync::comparison::{Comparison, Game, is_seated, unseated_rounds};
+use crate::sync::comparison::{Comparison, Game, NO_GAME_YET, is_seated, unseated_rounds};
 use crate::sync::snapshot::{Partial, Search};
 use crate::types::{Desync, Manifest, Offer, PeerId, Position, Round, Time};
 use crate::wire::Message;
 
 /// A game that has not matched another seat's snapshot for this long is taken to be closed.
 const IDLE_GAME_ROUNDS: u64 = 600;
+
+/// To ask for a snapshot from here on declares that the peer runs no game, until one asks or stores one.
+const NEVER: Position = Position(u64::MAX);
 
 #[derive(Default)]
 pub(crate) struct Snapshots {
@@ -29,6 +32,8 @@ pub(crate) struct Snapshots {
     partial: Partial,
     /// The position that the game last asked for a snapshot from.
     wanted: Option<Position>,
+    /// The peer was started as one that runs no game.
+    runs_no_game: bool,
     /// The last position whose hash this seat has reported on other members' word alone. What is sealed
     /// up to there does not bind a game that comes to run here.
     repeated: Option<Position>,
@@ -50,6 +55,10 @@ impl Snapshots {
         if let Some(stored) = self.held().filter(|it| !before.contains(it)).max() {
             self.wanted = self.wanted.min(Some(stored.position));
         }
+    }
+
+    pub fn declare_no_game(&mut self) {
+        self.runs_no_game = true;
     }
 
     fn held(&self) -> impl Iterator<Item = Offer> + Clone {
@@ -102,7 +111,10 @@ impl Snapshots {
 
     fn game(&self, me: PeerId, ledger: &Ledger) -> Game {
         let (held, wanted) = (self.held().collect(), self.wanted);
-        Game { me, held, wanted, desync: self.desync(ledger) }
+        // A snapshot that waits for its seal shows a game, whatever was declared.
+        let is_absent = (self.runs_no_game || wanted == Some(NEVER))
+            && !self.held().any(|it| ledger.snapshots.is_new(&it));
+        Game { me, held, wanted, desync: self.desync(ledger), is_absent }
     }
 
     fn note_verdict(&mut self, cx: &mut Context, verdict: Offer) {
@@ -223,7 +235,7 @@ impl Snapshots {
             Some(own) => Some(own),
             // Waiting lowers only the floor, which is no higher than what any other council needs.
             None if lacks_events && council.thresholds().liars == 0 => None,
-            None => Some(newest.filter(|_| last == Some(&None))?),
+            None => Some(newest.filter(|_| matches!(last, Some(None | Some(NO_GAME_YET))))?),
         };
         let leads = ledger.snapshots.leader.is_some_and(|(leader, _)| report == Some(leader));
         (!leads && last != Some(&report)).then_some(report)

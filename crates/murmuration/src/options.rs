@@ -64,6 +64,9 @@ pub struct Options {
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
     pub follow_only: bool,
+    /// Declares that no game runs at this peer, as on a server that only votes. Where the voters say so, the snapshot
+    /// of most members without a vote is sealed, although those are outside the world's bound on liars.
+    pub no_game: bool,
     /// The most bytes a second that this peer should upload for others. The default is half of its line.
     /// Its own events, votes and heartbeats are sent even at zero, and the limit is kept on average.
     pub upload_limit: Option<u64>,
@@ -104,6 +107,7 @@ impl Options {
             mark: None,
             expired: false,
             follow_only: false,
+            no_game: false,
             upload_limit: None,
             trust_folder: false,
             counter_file: None,

@@ -306,3 +306,18 @@ fn the_ticket_of_a_guest_that_has_not_joined_yet_leads_to_the_world_without_it()
     assert!(named.contains(&ann.id()) && named.contains(&bob.id()));
     seated(join(&second, &dan_dir));
 }
+
+#[test]
+fn tickets_hand_on_whether_a_lone_lasting_contact_is_the_owners_or_only_the_host() {
+    for is_listed in [false, true] {
+        let [hosts, guests, next] = dirs();
+        let mut options = host(&hosts).unwrap();
+        let server = format!("{}@127.0.0.1:1", PeerId([7; 32])).parse().unwrap();
+        options.world.lasting_contacts.extend(is_listed.then_some::<NamedContact>(server));
+        let host = seated(Ok(options));
+        let guest = start(join(&host.ticket(), &guests)).unwrap();
+        let file = join(&guest.ticket(), &next).unwrap().world;
+        assert_eq!(file.lasting_contacts.len(), 1);
+        assert_eq!(file.to_text().contains("has_owners_list = true"), is_listed);
+    }
+}

@@ -202,7 +202,8 @@ impl Watch<'_> {
         let unsealed = self.now.snapshots.iter().filter(|it| Some(it.position) > sealed).count();
         let message = format!(
             "The game's last {unsealed} are not sealed. If that lasts, newcomers get none: run the \
-             game at more members, and have all take their snapshots at the same positions."
+             game at more members, and have all take their snapshots at the same positions. \
+             If no voter runs the game, start the voters with --no-game."
         );
         // One or two may be on their way.
         (unsealed > 2).then(|| Verdict::Warning.on("snapshots", message))

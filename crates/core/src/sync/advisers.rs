@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::chain::ledger::Ledger;
 use crate::sync::bootstrap::Bootstrap;
 use crate::sync::descents::Descents;
-use crate::sync::rule::{Backing, HEAD_START, Rule, Words};
+use crate::sync::rule::{Backing, Grounds, HEAD_START, Rule, Words};
 use crate::types::{CheckpointId, Contact, PeerId, Round, Time};
 use crate::wire::{Message, Object};
 
@@ -41,6 +41,8 @@ pub(super) struct Advisers {
     since: Option<Time>,
     /// The checkpoint to skip to, and whether that could not be fetched.
     pub choice: Option<(CheckpointId, bool)>,
+    /// Why that is believed.
+    pub grounds: Grounds,
 }
 
 struct Adviser {
@@ -220,12 +222,14 @@ impl Advisers {
                 descent: best,
                 way: best,
                 council: None,
-                is_unrivalled: descents.is_settled(now),
+                unrivalled: descents.settled(now),
             };
             // The world's file names the first checkpoint, and what follows that is vetted.
-            let is_true = rule.believes(&words, backing) || (is_first(id) && waited >= HEAD_START);
-            if is_true && waited >= self.wait_for_rounds(rule) {
-                self.choice = Some((id, false));
+            let of_first = (is_first(id) && waited >= HEAD_START).then_some(Grounds::Witnesses);
+            if let Some(grounds) = of_first.or(rule.believes(&words, backing))
+                && waited >= self.wait_for_rounds(rule)
+            {
+                (self.choice, self.grounds) = (Some((id, false)), grounds);
             }
         }
         let turns_to_founding =

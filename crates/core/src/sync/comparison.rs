@@ -4,7 +4,7 @@
 //! its reports:
 //!
 //! - A game whose hash is not ahead of every rival is told of a *split*, so no two games differ unawares.
-//! - A seat with no state of its own gives way to most of the jury, so that the ledger can seal their hash.
+//! - A seat that is declared to run no game repeats the hash of most of the jury, so that the ledger can seal it.
 //!
 //! None of this is in the ledger, which drops the reports of members without a seat. Those are outside
 //! the bound on liars, so they have no say beside a seat's game, and the silent among them count against.
@@ -24,6 +24,11 @@ use crate::types::{Desync, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 /// A member's word: its game's hash, or `None` if it has no state.
 type Report = Option<Offer>;
 
+/// What a seat reports at which no game has shown itself, although one may run. The others then compare their
+/// games, and seal nothing. No order reaches its position, so the ledger counts it for no hash, and not as waiting.
+pub(crate) const NO_GAME_YET: Offer =
+    Offer { position: Position(u64::MAX), bytes: 0, hash: [0; 32] };
+
 /// What a peer knows of its own game.
 pub(crate) struct Game {
     pub me: PeerId,
@@ -31,6 +36,8 @@ pub(crate) struct Game {
     /// The position that it last asked for a snapshot from, if it has ever asked.
     pub wanted: Option<Position>,
     pub desync: Option<Desync>,
+    /// The peer's operator has declared that there is none.
+    pub is_absent: bool,
 }
 
 impl Game {
@@ -91,8 +98,13 @@ impl<'a> Jury<'a> {
     }
 
     /// Whether all but those that may lie have no state, or else stand by `offer`.
-    fn gives_way_to(&self, offer: Report) -> bool {
-        self.count(None) + offer.map_or(0, |_| self.count(offer)) + self.liars >= self.size
+    fn gives_way_to(&self, offer: Offer) -> bool {
+        self.count(None) + self.count(Some(offer)) + self.liars >= self.size
+    }
+
+    /// Whether all but those that may lie have no state, or have shown no game.
+    fn has_no_hash_to_give(&self) -> bool {
+        self.gives_way_to(NO_GAME_YET)
     }
 
     /// The hash of most of those that have not said that they have no state.
@@ -171,7 +183,7 @@ impl Comparison {
         }
 
         let seats = Jury::of_seats(ledger);
-        let (jury, rounds) = match seats.gives_way_to(None) {
+        let (jury, rounds) = match seats.has_no_hash_to_give() {
             true => (self.unseated(ledger), unseated_rounds(ledger)),
             false => (seats, report_rounds(council(ledger))),
         };
@@ -227,20 +239,28 @@ impl Comparison {
             let majority = Jury::of_seats(ledger).majority();
             return majority.filter(|it| !game.held.contains(it)).map(|_| None);
         }
-        // Liars could make up a position at which no game takes a snapshot, so silence alone shows nothing.
-        let has_no_game = game.held.is_empty() && game.wanted.is_none();
-        let last = ledger.snapshots.reports.get(&game.me).copied().flatten();
-        let vouched = last.filter(|it| ledger.snapshots.is_new(it) && !game.held.contains(it));
+        let last = ledger.snapshots.reports.get(&game.me).copied();
+        let vouched =
+            last.flatten().filter(|it| may_be_sealed(ledger, it) && !game.held.contains(it));
         let is_asked = self.is_overdue(ledger) && self.heard.values().any(Option::is_some);
-        if !(has_no_game || game.has_no_state()) || !(is_asked || vouched.is_some()) {
+        if !is_asked && vouched.is_none() {
             return None;
+        }
+        // Silence shows nothing, since a game may run and have neither asked for a snapshot nor taken one.
+        if !game.is_absent {
+            let has_shown_none = game.held.is_empty() && game.wanted.is_none();
+            return match game.has_no_state() {
+                true => Some(None),
+                false => (has_shown_none && last != Some(None) && last != Some(Some(NO_GAME_YET)))
+                    .then_some(Some(NO_GAME_YET)),
+            };
         }
         let leads = |it: &Offer| ledger.snapshots.leader.is_some_and(|(leader, _)| leader == *it);
         let unseated = self.unseated(ledger);
         // Where anyone may vote, seats are players, whose games may only have yet to take a snapshot.
         let least = if ledger.has_named_voters() { 0 } else { council(ledger).len() };
         let majority = unseated.majority().filter(|it| unseated.votes[it] >= least);
-        let is_unopposed = |it: &Offer| Jury::of_seats(ledger).gives_way_to(Some(*it));
+        let is_unopposed = |it: &Offer| Jury::of_seats(ledger).gives_way_to(*it);
         Some(vouched.filter(leads).or(majority.filter(is_unopposed)))
     }
 }

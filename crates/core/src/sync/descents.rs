@@ -127,14 +127,14 @@ impl Descents {
         best.is_some_and(|best| self.provers.values().any(|it| it.descent.is_rival_of(best)))
     }
 
-    /// Whether it has a descent with no rival, and every slower prover has had its time.
-    pub fn is_settled(&self, now: Time) -> bool {
+    /// Itself, if it has a descent with no rival, and every slower prover has had its time.
+    pub fn settled(&self, now: Time) -> Option<&Self> {
         let is_late = |((_, began), took): ((Pin, Time), Duration)| {
             now.since(began) > 2 * took + MAX_PIECE_TIME
         };
-        self.best().is_some()
-            && (self.pin.zip(self.first_took).is_some_and(is_late)
-                || self.provers.values().all(|it| !it.is_under_way))
+        let have_had_time = self.pin.zip(self.first_took).is_some_and(is_late)
+            || self.provers.values().all(|it| !it.is_under_way);
+        (self.best().is_some() && have_had_time).then_some(self)
     }
 
     /// Gives an archive the steps that lead to trustees which are known to be true.

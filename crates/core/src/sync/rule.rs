@@ -13,6 +13,7 @@ use crate::chain::council::Council;
 use crate::chain::descent::{Descent, FIRM_KEYS, Pin};
 use crate::chain::handover::is_lone;
 use crate::chain::ledger::Ledger;
+use crate::sync::descents::Descents;
 use crate::sync::trust::{Origin, Roots};
 use crate::types::{Contact, PeerId};
 
@@ -73,8 +74,20 @@ pub(super) struct Backing<'a> {
     pub way: Option<&'a Descent>,
     /// The council that has sealed it, on top of a history that holds the pin.
     pub council: Option<&'a Council>,
-    /// Those who answer have been asked for their handovers, and none has shown a rival.
-    pub is_unrivalled: bool,
+    /// The handovers of those who answer, if they have been asked for them, and none has shown a rival.
+    pub unrivalled: Option<&'a Descents>,
+}
+
+/// Why a peer has believed something, from the firmest to the weakest.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Grounds {
+    #[default]
+    Witnesses,
+    /// The word of those who [speak for its ticket](Rule::speak_for_ticket), or a member's own council.
+    Roots,
+    Signatures,
+    /// Signatures that one peer could have made up.
+    OneKey,
 }
 
 fn are_most(some: &[PeerId], of: &[Contact]) -> bool {
@@ -95,12 +108,17 @@ impl<'a> Rule<'a> {
         marks.max_by_key(|it| it.round).map(Pin::Trustees).or(founding)
     }
 
-    /// Whether these speak for the ticket: its issuer, who chose the checkpoint, or most of its contacts.
-    pub fn speak_for_ticket(self, peers: &[PeerId]) -> bool {
+    /// The ticket's issuer, who chose the checkpoint, unless that is the peer itself.
+    pub fn issuer(self) -> Option<PeerId> {
         let (Roots { contacts, checkpoint, .. }, own) = (self.roots, self.standing);
-        let issuer = contacts.first().filter(|_| !own.is_issuer && !own.has_noted_contacts);
-        checkpoint.is_some()
-            && (issuer.is_some_and(|it| peers.contains(&it.id)) || are_most(peers, contacts))
+        let is_known = checkpoint.is_some() && !own.is_issuer && !own.has_noted_contacts;
+        contacts.first().filter(|_| is_known).map(|it| it.id)
+    }
+
+    /// Whether these speak for the ticket: its issuer, or most of its contacts.
+    pub fn speak_for_ticket(self, peers: &[PeerId]) -> bool {
+        self.issuer().is_some_and(|it| peers.contains(&it))
+            || (self.roots.checkpoint.is_some() && are_most(peers, &self.roots.contacts))
     }
 
     /// How many peers it must take to mislead this one. A lone seat can sign a second history by itself, so that is
@@ -134,8 +152,20 @@ impl<'a> Rule<'a> {
         signed.map_or(0, |keys| if self.roots.is_expired { yes.len().min(keys) } else { keys })
     }
 
-    /// Whether to believe something that has a proof, although too few witnesses have vouched for it.
-    pub fn believes(self, Words { yes, no, waited }: &Words, backing: Backing) -> bool {
+    /// Whether signatures that take so many `keys` count although this peer objects. Trustees can go without handing
+    /// over, and an honest objector then has no rival to show. So a few overrule only one whose own handovers contradict
+    /// it, or whom nobody has named. One alone overrules nobody.
+    fn overrules(self, backing: Backing, keys: usize, objector: PeerId) -> bool {
+        let Some((descents, way)) = backing.unrivalled.zip(backing.way) else { return false };
+        let is_seated = backing.council.is_some_and(|it| it.seat_of(objector).is_some());
+        let contradicts_itself = (backing.descent.is_some() || is_seated)
+            && descents.of(objector).is_some_and(|own| own.reach() == way.reach());
+        let is_stranger = !self.roots.names(objector) && !way.is_pinned(objector);
+        keys >= FIRM_KEYS || (keys > 1 && (contradicts_itself || is_stranger))
+    }
+
+    /// The grounds on which to believe something that has a proof, if there are any.
+    pub fn believes(self, Words { yes, no, waited }: &Words, backing: Backing) -> Option<Grounds> {
         let keys = self.keys(backing, yes);
         let is_replaced = self.has_recovery_replaced_them(yes);
         let needed = if is_replaced { 1 } else { self.keys_needed() };
@@ -164,12 +194,19 @@ impl<'a> Rule<'a> {
             _ if keys < needed || yes.is_empty() => None,
             true => Some(objections),
             false if is_outvoted || self.speak_for_ticket(no) => None,
-            false => backing.is_unrivalled.then_some(objections.max(RIVALS)),
+            false => no
+                .iter()
+                .all(|&it| self.overrules(backing, keys, it))
+                .then_some(objections.max(RIVALS)),
         };
         let is_disputed = is_outvoted || self.speak_for_ticket(no);
         let by_ticket =
             self.speak_for_ticket(yes).then_some(if is_disputed { LONGEST } else { OBJECTIONS.1 });
-        are_most(yes, self.witnesses())
-            || by_signatures.into_iter().chain(by_ticket).any(|wait| *waited >= wait)
+        match by_signatures.into_iter().chain(by_ticket).any(|wait| *waited >= wait) {
+            _ if are_most(yes, self.witnesses()) => Some(Grounds::Witnesses),
+            false => None,
+            true if by_ticket.is_some() => Some(Grounds::Roots),
+            true => Some(if keys > 1 { Grounds::Signatures } else { Grounds::OneKey }),
+        }
     }
 }

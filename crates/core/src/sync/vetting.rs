@@ -30,7 +30,7 @@ use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::fetch::Source;
-use crate::sync::rule::Rule;
+use crate::sync::rule::{Grounds, Rule};
 use crate::types::codec::{pack, prefix};
 use crate::types::{Cause, CheckpointId, Contact, Hash, HistoryId, PeerId, Round, Scheme, Time};
 use crate::wire::{MarkAnswer, MarkQuestion, Message};
@@ -188,6 +188,10 @@ pub(super) struct Vetting {
     witnesses: Vec<Witness>,
     /// Most of those that count have once been silent for too long.
     was_late: bool,
+    /// The weakest on which it has believed anything.
+    grounds: Grounds,
+    /// The checkpoint that the peer has skipped to, if most of them had not named it.
+    unwitnessed_start: Option<Mark>,
     /// They are silent or confirm nothing, so it looks for other peers and for signatures.
     is_wanting: bool,
     /// They answer, or those do who speak for the ticket.
@@ -247,9 +251,14 @@ impl Vetting {
         self.witnesses.iter().any(|it| it.id == peer && (it.is_counted || self.is_wanting))
     }
 
-    /// Whether a newcomer or a returning guest goes on although most of its witnesses have been silent.
-    pub fn is_unwitnessed(&self) -> bool {
-        self.was_late && !self.is_recheck
+    /// The weakest grounds on which a newcomer or a returning guest has gone on.
+    pub fn grounds(&self) -> Grounds {
+        if self.is_recheck { Grounds::Witnesses } else { self.grounds }
+    }
+
+    /// The peer has skipped to a checkpoint. This is its mark, unless most witnesses have named it.
+    pub fn on_skip(&mut self, unwitnessed: Option<Mark>) {
+        self.unwitnessed_start = unwitnessed;
     }
 
     /// Whether it has a use for handovers.
@@ -420,7 +429,9 @@ impl Vetting {
             false => Some((run.last_mark()?, None)),
         });
         let of_step = self.proposed.map(|(id, ..)| (id.round + 1, Some(id.round + 1)));
-        let topic = of_step.or(of_run).unwrap_or(self.asked.0);
+        let of_start = self.unwitnessed_start.map(|it| (it.round, None));
+        let of_start = of_start.filter(|it| self.asked.0 == NEWEST || self.asked.0 < *it);
+        let topic = of_step.or(of_run).or(of_start).unwrap_or(self.asked.0);
         if topic != self.asked.0 && net.now >= self.asked.1 {
             (self.asked, self.backoff) = ((topic, net.now + LEAST_PAUSE), Backoff::default());
         }

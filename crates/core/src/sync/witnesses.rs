@@ -17,7 +17,7 @@ use crate::net::Net;
 use crate::sync::advisers::{Advisers, BEFORE_FOUNDING};
 use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::descents::Descents;
-use crate::sync::rule::{HEAD_START, Rule};
+use crate::sync::rule::{Grounds, HEAD_START, Rule};
 use crate::sync::trust::{Inquiry, Origin, Roots};
 use crate::types::codec::{pack, prefix};
 use crate::types::{Cause, CheckpointId, Contact, Hash, PeerId, Round, Signature, Time};
@@ -135,10 +135,16 @@ impl Search {
         best.or_else(|| self.choices().cycle().nth(self.failures % 60)).map(|(id, _)| id)
     }
 
-    /// Whether only signatures speak for a checkpoint.
-    pub fn is_unwitnessed(&self, id: CheckpointId) -> bool {
-        let mut inquiries = self.second.iter().map(|it| &it.0).chain([&self.main]);
-        inquiries.all(|it| it.believed != Some(id))
+    /// Why it believes a checkpoint.
+    pub fn grounds(&self, roots: &Roots, id: CheckpointId) -> Grounds {
+        match Some(id) {
+            // All histories of a world begin alike.
+            _ if id.round == Round(0) => Grounds::Witnesses,
+            id if self.second.iter().any(|it| it.0.believed == id) => Grounds::Witnesses,
+            id if id == roots.checkpoint => Grounds::Roots,
+            id if id == self.main.believed => Grounds::Witnesses,
+            _ => self.advisers.grounds.max(Grounds::Roots),
+        }
     }
 
     /// Whether witnesses are being asked for a checkpoint that may be earlier than the main one.

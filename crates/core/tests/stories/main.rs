@@ -40,6 +40,7 @@ mod late;
 mod leaving;
 mod liars;
 mod lying_hubs;
+mod objections;
 mod old_copies;
 mod old_councils;
 mod old_tickets;

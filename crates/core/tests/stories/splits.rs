@@ -16,6 +16,17 @@ fn with_voters(voters: usize, guests: usize) -> Village {
     })
 }
 
+/// The same, where those are declared to run no game.
+fn with_servers(voters: usize, guests: usize) -> Village {
+    declaring(0..voters, with_voters(voters, guests))
+}
+
+fn declaring(servers: Range<usize>, mut village: Village) -> Village {
+    village.servers.extend(servers.clone());
+    servers.for_each(|index| village.with(index, |peer, _| peer.declare_no_game()));
+    village
+}
+
 fn snapshot(position: u64, letter: char) -> Snapshot {
     Snapshot { position: Position(position), bytes: vec![letter as u8].into() }
 }
@@ -102,7 +113,7 @@ fn a_split_is_told_although_games_snapshot_faster_than_they_are_compared() {
 #[test]
 fn a_split_ends_when_one_side_leaves_or_all_agree_again() {
     for (voters, side_leaves) in [(5, true), (5, false), (1, true), (1, false)] {
-        let mut village = with_voters(voters, 5 - voters);
+        let mut village = declaring(0..1, with_voters(voters, 5 - voters));
         play(&mut village, 1, "-aabb");
         village.run(25.0);
         assert_eq!(told(&mut village, 0..5), ".!!!!");
@@ -122,7 +133,7 @@ fn a_split_ends_when_one_side_leaves_or_all_agree_again() {
 
 #[test]
 fn a_split_ends_with_its_rival_even_where_nothing_can_be_sealed() {
-    let mut village = with_voters(1, 4);
+    let mut village = with_servers(1, 4);
     play(&mut village, 1, "-a--b");
     village.run(25.0);
     assert_eq!(told(&mut village, 0..5), ".!..!");
@@ -163,7 +174,7 @@ fn one_game_against_two_gives_way_although_the_seats_are_too_many_for_two_to_sea
 #[test]
 fn a_game_that_is_some_seconds_late_makes_no_split() {
     for voters in [4, 1] {
-        let mut village = with_voters(voters, 4 - voters);
+        let mut village = declaring(0..usize::from(voters == 1), with_voters(voters, 4 - voters));
         play(&mut village, 1, "-ab-");
         village.run(8.0);
         assert_eq!(told(&mut village, 0..4), "....");
@@ -187,7 +198,7 @@ fn as_many_seats_as_may_lie_make_no_split() {
 #[test]
 fn where_no_seat_runs_a_game_the_hash_of_most_other_members_is_sealed() {
     for (voters, guests) in [(1, "a"), (1, "aab"), (1, "aa-"), (3, "aab"), (10, "aab")] {
-        let mut village = with_voters(voters, guests.len());
+        let mut village = with_servers(voters, guests.len());
         let games = "-".repeat(voters) + guests;
         for position in 1..=2 {
             play(&mut village, position, &games);
@@ -204,7 +215,7 @@ fn where_no_seat_runs_a_game_the_hash_of_most_other_members_is_sealed() {
 
 #[test]
 fn members_that_wait_for_a_snapshot_do_not_count_against_it() {
-    let mut village = with_voters(1, 3);
+    let mut village = with_servers(1, 3);
     play(&mut village, 1, "-a--");
     village.run(15.0);
     assert_eq!(sealed(&mut village), None);
@@ -215,7 +226,7 @@ fn members_that_wait_for_a_snapshot_do_not_count_against_it() {
 
 #[test]
 fn a_seat_that_restarts_hears_the_other_members_again() {
-    let mut village = with_voters(1, 3);
+    let mut village = with_servers(1, 3);
     play(&mut village, 1, "-a--");
     // A checkpoint passes, so that nothing is left to replay.
     village.run(450.0);
@@ -229,7 +240,7 @@ fn a_seat_that_restarts_hears_the_other_members_again() {
 
 #[test]
 fn half_of_the_members_without_a_seat_seal_nothing_even_if_the_rest_are_silent() {
-    let mut village = with_voters(1, 4);
+    let mut village = with_servers(1, 4);
     play(&mut village, 1, "-bb--");
     village.run(150.0);
     assert_eq!(sealed(&mut village), None);
@@ -239,7 +250,7 @@ fn half_of_the_members_without_a_seat_seal_nothing_even_if_the_rest_are_silent()
 #[test]
 #[should_panic(expected = "nothing is sealed")]
 fn known_issue_no_snapshot_is_sealed_if_no_seat_and_only_half_of_the_rest_run_the_game() {
-    let mut village = with_voters(1, 4);
+    let mut village = with_servers(1, 4);
     play(&mut village, 1, "-aa--");
     village.run(150.0);
     assert!(sealed(&mut village).is_some(), "nothing is sealed");
@@ -304,7 +315,7 @@ fn no_guest_overrules_a_seats_game_however_long_that_takes_no_snapshot() {
 
 #[test]
 fn nor_does_one_guest_overrule_most_where_the_seat_has_no_game() {
-    let mut village = with_voters(1, 3);
+    let mut village = with_servers(1, 3);
     play(&mut village, 1, "-aa");
     village.run(15.0);
     play(&mut village, 2, "");
@@ -342,7 +353,7 @@ fn a_seat_that_restarts_remembers_that_a_game_has_asked_it_for_a_snapshot() {
 #[test]
 fn a_game_that_starts_late_at_a_seat_overrules_what_that_has_only_repeated() {
     for after_a_checkpoint in [false, true] {
-        let mut village = with_voters(1, 1);
+        let mut village = with_servers(1, 1);
         play(&mut village, 1, "-b");
         village.run(15.0);
         assert_eq!(sealed(&mut village), Some((1, 'b')));
@@ -360,7 +371,7 @@ fn a_game_that_starts_late_at_a_seat_overrules_what_that_has_only_repeated() {
 
 #[test]
 fn a_game_that_starts_at_a_seat_past_retention_gets_the_other_members_state() {
-    let mut village = with_voters(1, 1);
+    let mut village = with_servers(1, 1);
     play(&mut village, 1, "-a");
     village.run(15.0);
     assert_eq!(fetch(&mut village, 0, 0), None);
@@ -370,7 +381,8 @@ fn a_game_that_starts_at_a_seat_past_retention_gets_the_other_members_state() {
 #[test]
 fn where_anyone_may_vote_those_who_do_not_must_be_as_many_as_the_seats() {
     for (seats, games, expected) in [(3, "---bb", None), (1, "-a", Some((1, 'a')))] {
-        let mut village = Village::with_settings(games.len(), |it| it.followers.extend(seats..255));
+        let village = Village::with_settings(games.len(), |it| it.followers.extend(seats..255));
+        let mut village = declaring(0..seats, village);
         play(&mut village, 1, games);
         village.run(90.0);
         assert_eq!(sealed(&mut village), expected);
@@ -391,4 +403,33 @@ fn members_without_a_seat_report_nothing_where_seats_do_and_fall_silent_in_a_spl
     let before = reports(&mut village);
     village.run(120.0);
     assert_eq!((before > 0, reports(&mut village)), (true, before));
+}
+
+#[test]
+fn guests_seal_nothing_unless_a_voter_is_declared_to_run_no_game() {
+    // The voter's game has yet to ask for a snapshot, or it waits for one.
+    for waits in [false, true] {
+        let mut village = with_voters(1, 1);
+        play(&mut village, 1, "-b");
+        if waits {
+            assert_eq!(fetch(&mut village, 0, 1), None);
+        }
+        insist(&mut village, 1..2, 1);
+        assert_eq!(sealed(&mut village), None);
+        play(&mut village, 1, "a");
+        village.run(5.0);
+        assert_eq!((sealed(&mut village), told(&mut village, 0..2)), (Some((1, 'a')), ".x".into()));
+    }
+}
+
+#[test]
+fn one_voter_that_runs_no_game_does_not_speak_for_another_that_has_yet_to_show_its_game() {
+    let mut village = with_voters(2, 1);
+    assert_eq!(fetch(&mut village, 0, u64::MAX), None);
+    play(&mut village, 1, "--b");
+    insist(&mut village, 2..3, 1);
+    assert_eq!(sealed(&mut village), None);
+    play(&mut village, 1, "-a");
+    village.run(10.0);
+    assert_eq!(sealed(&mut village), Some((1, 'a')));
 }

@@ -94,6 +94,8 @@ pub struct Village {
     pub counterfeit: bool,
     /// The peers that next start as a later release.
     pub updated: BTreeSet<usize>,
+    /// The peers that are declared to run no game.
+    pub servers: BTreeSet<usize>,
     /// The peers that have no vote key.
     pub followers: BTreeSet<usize>,
     /// The peers whose vote keys were lost or erased, and that have made new ones.
@@ -153,6 +155,7 @@ impl Village {
             more_contacts: Vec::new(),
             counterfeit: false,
             updated: BTreeSet::new(),
+            servers: BTreeSet::new(),
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
@@ -249,6 +252,9 @@ impl Village {
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
         if let Some(peer) = &mut house.peer {
             house.handovers.values().for_each(|it| peer.recall_handover(it));
+            if self.servers.contains(&index) {
+                peer.declare_no_game();
+            }
         }
         (house.appended, house.left) = (0, false);
         house.answers.clear();

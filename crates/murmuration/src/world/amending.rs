@@ -143,6 +143,7 @@ impl Node {
                 };
                 let list = Vec::from_iter(seen.insert(texts).iter().flat_map(|it| it.parse()));
                 roots.send_modify(|it| it.lasting_contacts = Some(list.clone()));
+                lock(&state.peer).expect_lasting_contacts();
                 let file = state.world_file.clone();
                 _ = spawn_blocking(move || keep(&file, list)).await;
             }
@@ -152,8 +153,8 @@ impl Node {
 
 fn keep(file: &WorldFile, list: Vec<NamedContact>) {
     if let Place::File(path) = &*lock(&file.home)
-        && WorldFile::load(path).is_ok_and(|it| it == *file && it.lasting_contacts != list)
-        && let Err(error) = WorldFile::edit_lasting_contacts(path, |old| *old = list)
+        && let Some(saved) = WorldFile::load(path).ok().filter(|it| it == file)
+        && let Err(error) = saved.keep_list(path, &list, !list.is_empty())
     {
         tracing::warn!(%error, "the world has new lasting contacts; get its new file before the next start");
     }

@@ -70,6 +70,7 @@ impl fmt::Display for Ticket {
             mark: self.mark,
             issued: self.issued,
             gateways: self.gateways.clone(),
+            has_owners_list: self.world.has_owners_list,
         };
         layout.fmt(f)
     }
@@ -95,7 +96,7 @@ impl Ticket {
         };
         let mut file = WorldFile::new(world, invite);
         (file.founder, file.lasting_contacts) = (Some(file.world.owner), named(lasting_contacts)?);
-        file.founding = founding;
+        (file.founding, file.has_owners_list) = (founding, layout.has_owners_list);
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
         Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued, gateways })
@@ -147,6 +148,9 @@ impl Node {
         let mut world = self.state.world_file.clone();
         world.founding = lock(&self.state.peer).founding();
         world.lasting_contacts = self.roots.borrow().lasting_contacts.clone().unwrap_or_default();
+        let is_sealed = self.settings().lasting_contacts.is_some_and(|it| !it.is_empty());
+        let lists_others = world.lasting_contacts.iter().any(|it| Some(it.id()) != world.founder);
+        world.has_owners_list |= is_sealed || (lists_others && !world.is_guests());
         if world.lasting_contacts.is_empty() && world.founder == Some(self.id()) {
             world.lasting_contacts.push(me.clone());
         }
@@ -213,8 +217,8 @@ impl Options {
         let saved = WorldFile::load(&path)?;
         if !saved.agrees_with(world) {
             return Err(StartError::OtherWorld(data_dir));
-        } else if saved.is_guests() && saved.lasting_contacts != world.lasting_contacts {
-            WorldFile::edit_lasting_contacts(&path, |it| it.clone_from(&world.lasting_contacts))?;
+        } else if saved.is_guests() {
+            saved.keep_list(&path, &world.lasting_contacts, world.has_owners_list)?;
         }
         let (join, trust, mark) = (ticket.contacts.clone(), ticket.checkpoint, ticket.mark);
         let mut options = Self { join, trust, mark, found: false, ..Self::resume(data_dir)? };

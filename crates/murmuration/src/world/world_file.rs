@@ -27,6 +27,8 @@ pub struct WorldFile {
     /// through them, and believes a majority of them about a checkpoint. They are no part of the
     /// world's identity, so copies of the file may list different ones.
     pub lasting_contacts: Vec<NamedContact>,
+    /// In a guest's file: those are the owner's list, and not only a host that has named itself.
+    pub(crate) has_owners_list: bool,
     pub(crate) invite: [u8; 32],
     pub(crate) founder: Option<PeerId>,
     /// It is unknown in a copy from before the founding.
@@ -63,12 +65,16 @@ struct Layout {
 struct Founder {
     id: String,
     founding: Option<String>,
+    /// It stands here because earlier releases refuse an unknown key anywhere else.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_owners_list: bool,
 }
 
 impl WorldFile {
     pub(crate) fn new(world: World, invite: [u8; 32]) -> Self {
         let home = Home::new(Place::Memory(Vec::new()).into());
-        Self { world, lasting_contacts: Vec::new(), invite, founder: None, founding: None, home }
+        let (lasting_contacts, has_owners_list, founder, founding) = Default::default();
+        Self { world, lasting_contacts, has_owners_list, invite, founder, founding, home }
     }
 
     fn at(self, place: Place) -> Self {
@@ -137,6 +143,26 @@ impl WorldFile {
         path: &Path,
         edit: impl FnOnce(&mut Vec<NamedContact>),
     ) -> Result<Self, FileError> {
+        Self::edit(path, |file| edit(&mut file.lasting_contacts))
+    }
+
+    /// Gives the file at `path`, from which this was loaded, these lasting contacts, unless that is no news.
+    pub(crate) fn keep_list(
+        &self,
+        path: &Path,
+        list: &[NamedContact],
+        is_owners: bool,
+    ) -> Result<(), FileError> {
+        let is_owners = is_owners && self.is_guests();
+        if self.lasting_contacts != list || (is_owners && !self.has_owners_list) {
+            Self::edit(path, |it| {
+                (it.lasting_contacts, it.has_owners_list) = (list.to_vec(), is_owners)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn edit(path: &Path, edit: impl FnOnce(&mut Self)) -> Result<Self, FileError> {
         // A founder's mark must not come between reading the file and replacing it.
         let held = File::open(path).map_err(FileError::at(path))?;
         if cfg!(unix) {
@@ -144,7 +170,7 @@ impl WorldFile {
         }
         let _held = cfg!(unix).then_some(held);
         let mut file = Self::load(path)?;
-        edit(&mut file.lasting_contacts);
+        edit(&mut file);
         write_whole(path, file.to_text().as_bytes(), true)?;
         Ok(file)
     }
@@ -162,7 +188,9 @@ impl WorldFile {
         let voters = self.world.voters.iter().map(ToString::to_string).collect();
         let (invite, owner) = (hex::encode(self.invite), self.world.owner.to_string());
         let founding = self.founding.map(|founding| hex::encode(founding.0));
-        let founder = self.founder.map(|id| Founder { id: id.to_string(), founding });
+        let has_owners_list = self.has_owners_list;
+        let founder =
+            self.founder.map(|id| Founder { id: id.to_string(), founding, has_owners_list });
         let lasting_contacts = self.lasting_contacts.iter().map(ToString::to_string).collect();
         let layout =
             Layout { format: FORMAT, invite, owner, lasting_contacts, voters, settings, founder };
@@ -218,10 +246,14 @@ impl WorldFile {
         let invite = hex::FromHex::from_hex(invite).ok()?;
         let founding = founder.as_ref().and_then(|it| it.founding.as_ref());
         let founding = founding.map(hex::FromHex::from_hex).transpose().ok()?.map(Founding);
+        let has_owners_list = founder.as_ref().is_some_and(|it| it.has_owners_list);
         let founder = founder.map(|it| it.id.parse()).transpose().ok()?;
         let voters = voters.iter().map(|it| it.parse().ok()).collect::<Option<_>>()?;
         let world = World { voters, ..settings.try_into().ok()? };
-        Some((Self { founder, founding, ..Self::new(world, invite) }, lasting_contacts))
+        Some((
+            Self { founder, founding, has_owners_list, ..Self::new(world, invite) },
+            lasting_contacts,
+        ))
     }
 
     /// The key that admits a link. It differs if the invite or any setting does.

@@ -35,6 +35,11 @@ impl Catchup {
         self.set_roots(now, roots.for_peer(self.bootstrap.me.id));
     }
 
+    /// The lasting contacts are the owner's list, so a lone one is not taken for the host.
+    pub fn on_owners_list(&mut self) {
+        self.origin.iter_mut().for_each(|it| it.is_guests = false);
+    }
+
     fn find_self(&mut self, roots: &Roots) {
         let me = self.bootstrap.me.id;
         self.standing.is_lasting = roots.is_lasting(me);
@@ -62,6 +67,7 @@ impl Catchup {
         (heeds_followers, has_been_live): (bool, bool),
     ) {
         self.trace(cx, replica.as_ref().map(|it| &**it.ledger()), fence.is_new());
+        replica.iter().for_each(|it| self.review_audit(cx, it.ledger(), !fence.is_known()));
         let (is_new, net) = (fence.is_new(), &mut cx.net);
         if fence.is_known() {
             self.on_fence();

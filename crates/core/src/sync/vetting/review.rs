@@ -7,7 +7,7 @@ use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
 use crate::params::WINDOW;
 use crate::sync::descents::Descents;
-use crate::sync::rule::{Backing, HEAD_START, Rule, Words};
+use crate::sync::rule::{Backing, Grounds, HEAD_START, Rule, Words};
 use crate::types::{Mark, PeerId, Round, Time};
 
 /// All that a review weighs, besides the witnesses' words.
@@ -27,12 +27,12 @@ impl<'a> Evidence<'a> {
         let counts = self.rule.roots.mark.is_none_or(is_passed)
             && !self.descents.has_rivals()
             && (is_excused || self.descents.best().is_none_or(|it| it.marks().all(is_passed)));
-        let is_unrivalled = self.descents.is_settled(self.now) && !is_excused;
+        let unrivalled = self.descents.settled(self.now).filter(|_| !is_excused);
         Backing {
             descent: None,
             way: self.descents.best(),
             council: counts.then_some(council),
-            is_unrivalled,
+            unrivalled,
         }
     }
 
@@ -40,9 +40,7 @@ impl<'a> Evidence<'a> {
     fn with_descent(self, backing: Backing<'a>, is_proved: bool) -> Backing<'a> {
         match self.descents.best().filter(|_| is_proved) {
             None => backing,
-            descent => {
-                Backing { descent, is_unrivalled: self.descents.is_settled(self.now), ..backing }
-            }
+            descent => Backing { descent, unrivalled: self.descents.settled(self.now), ..backing },
         }
     }
 }
@@ -87,12 +85,14 @@ impl Vetting {
         evidence: Evidence,
         backing: Backing,
         says_yes: impl Fn(&Witness) -> bool,
-    ) -> bool {
+    ) -> Option<Grounds> {
         // Seats that have all gone back to old disks would vouch for each other, and a recheck has its own timeout.
         let backing = if self.is_recheck { Backing::default() } else { backing };
-        self.is_majority(&says_yes)
-            || (self.is_wanting
-                && evidence.rule.believes(&self.words(evidence.now, says_yes), backing))
+        if self.is_majority(&says_yes) {
+            return Some(Grounds::Witnesses);
+        }
+        self.is_wanting
+            .then(|| evidence.rule.believes(&self.words(evidence.now, says_yes), backing))?
     }
 
     /// Asks afresh if the roots name other peers than it has been asking.
@@ -151,12 +151,19 @@ impl Vetting {
         if self.can_release() {
             return false;
         }
-        let has_reached = |it: &Witness| it.is_ready(now) && it.settled <= Some(own.head);
+        // A round's number says nothing unless the witness is in this history.
+        let start = self.unwitnessed_start;
+        let is_here = |it: &Witness| {
+            start.is_none_or(|start| it.agrees >= start.round || it.answer == Some(start))
+        };
+        let has_reached =
+            |it: &Witness| it.is_ready(now) && it.settled <= Some(own.head) && is_here(it);
         let backing = evidence.backing((own.head, false), &own.term(own.head + 1).council);
-        if self.believes(evidence, backing, has_reached) {
+        if let Some(grounds) = self.believes(evidence, backing, has_reached) {
             let settled =
                 self.witnesses.iter().filter(|it| has_reached(it)).filter_map(|it| it.settled);
             (self.vouched, self.is_over) = (settled.fold(self.vouched, Round::max), true);
+            self.grounds = self.grounds.max(grounds);
             return is_refuted;
         }
         // Lasting contacts that come back together know that they are behind, and would wait for each other.
@@ -164,7 +171,7 @@ impl Vetting {
             && (waited > PATIENCE.1 || rule.roots.mark.is_none_or(|it| it.round <= own.head));
         let has_witnesses = self.witnesses.iter().any(|it| it.is_counted);
         if may_go_on && (!has_witnesses || self.delay(now).is_some()) {
-            self.is_over = true;
+            (self.is_over, self.grounds) = (true, self.grounds.max(Grounds::Roots));
             // A voter that has got no further than this peer's window may have sealed those rounds anew.
             // An answer goes no further than the run, whose length a liar can choose, so its last word counts too.
             let is_ahead = |it: &Witness| {
@@ -189,7 +196,9 @@ impl Vetting {
         let is_proved = evidence.descents.best().is_some_and(|it| it.checkpoints().contains(&id));
         let backing = evidence.backing((own.head, true), &own.term(own.head + 1).council);
         let backing = evidence.with_descent(backing, is_proved);
-        self.proposed = Some((id, since, self.believes(evidence, backing, allows)));
+        let grounds = self.believes(evidence, backing, allows);
+        self.grounds = self.grounds.max(grounds.unwrap_or_default());
+        self.proposed = Some((id, since, grounds.is_some()));
     }
 
     /// Confirms as much of the run as is believed. Returns whether the rest is believed to be false. The ticket's
@@ -210,17 +219,21 @@ impl Vetting {
                 council,
             );
             let backing = evidence.with_descent(backing, proved > Some(last));
-            if !self.believes(evidence, backing, |it| it.agrees > last) {
+            let Some(grounds) = self.believes(evidence, backing, |it| it.agrees > last) else {
                 break;
-            }
+            };
+            self.grounds = self.grounds.max(grounds);
             // The same holds until the council changes, or somebody's word ends.
             let ends =
                 self.witnesses.iter().map(|it| it.agrees).chain(proved).filter(|&it| it > last);
             last = ends.fold(Round((last.0 + 1).next_multiple_of(WINDOW)), Round::min);
         }
+        if pinned >= Some(run.first()) {
+            self.grounds = self.grounds.max(Grounds::Roots);
+        }
         self.confirmed = last;
         let Words { yes, no, .. } = self.words(evidence.now, |it| it.denies);
-        self.believes(evidence, Backing::default(), |it| it.denies)
+        self.believes(evidence, Backing::default(), |it| it.denies).is_some()
             || (are_gone && (pinned.and(proved).is_none() || (no.is_empty() && !yes.is_empty())))
     }
 }
