@@ -612,13 +612,21 @@ paths:
       summary: Find out who is there, who is needed, and what a recovery would lose
       description: |
         The peer asks every member, and fetches the longest history that anyone proves. Asking takes
-        2 s, and 10 ms more for each member that does not answer. Nothing else changes.
+        2 s, and 10 ms more for each member that does not answer. Fetching adds up to 45 s.
+      parameters:
+        - name: ignore
+          in: query
+          description: |
+            The keys of peers to treat as gone although they answer, with commas between them. Until the
+            next roll call, a recovery may give up what only they have.
+          schema: { type: string }
       responses:
         "200":
           description: The result.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Roll" }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
@@ -655,7 +663,8 @@ paths:
         "409":
           description: |
             Nothing changed. `not_holding`: the world has moved since the roll call, or that was
-            another peer's. `follows_only`: this peer has no vote key. `no_history`: it has no log.
+            another peer's, or one of the missing is back, or a peer that answers has a longer history.
+            The peer calls the roll again to find out. `follows_only`: this peer has no vote key. `no_history`: it has no log.
           content: *error
         "413":
           description: "`too_large`. If `Content-Length` says so, the answer comes at once, and with no `100 Continue`."

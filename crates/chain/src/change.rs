@@ -289,6 +289,12 @@ impl Recovery {
         self.history == other.history && terms(self) > terms(other)
     }
 
+    /// Whether it dismisses a survivor that could have kept its place.
+    #[doc(hidden)]
+    pub fn leaves_out(&self, survivor: &crate::types::Survivor) -> bool {
+        survivor.slot.is_some_and(|slot| slot < RECOVERED_SLOTS && !self.keeps(Slot(slot)))
+    }
+
     pub(crate) fn keeps(&self, Slot(slot): Slot) -> bool {
         self.survivors.get(slot as usize / 8).is_some_and(|bits| bits >> (slot % 8) & 1 == 1)
     }

@@ -51,6 +51,18 @@ pub enum Rejected {
     /// The world needs no recovery, or the roll call is out of date or another peer's.
     #[error("this peer is not holding where the roll call found it; nothing was changed")]
     NotHolding,
+    /// A recovery would give up rounds that this other peer says it has.
+    #[error(
+        "{0} answers and has a longer history, which a recovery here would give up; nothing was changed. \
+         Try again once this peer has fetched it, or recover at that peer, or leave it out with --ignore"
+    )]
+    PeerAhead(PeerId),
+    /// A recovery would dismiss this member, which was missing from its roll and is now heard.
+    #[error(
+        "{0} was missing from the roll call, and is heard now; nothing was changed. \
+         Call the roll again, or leave it out with --ignore"
+    )]
+    PeerBack(PeerId),
     /// The peer has no vote key.
     #[error("the peer that recovers a world must vote; start it again without follow-only")]
     FollowsOnly,

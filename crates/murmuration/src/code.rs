@@ -277,7 +277,9 @@ impl Coded for CommandError {
                 ErrorCode::BadRequest
             }
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
-            Self::Rejected(Rejected::NotHolding) => ErrorCode::NotHolding,
+            Self::Rejected(
+                Rejected::NotHolding | Rejected::PeerAhead(_) | Rejected::PeerBack(_),
+            ) => ErrorCode::NotHolding,
             Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
             Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,
             Self::Unknown => ErrorCode::Unknown,

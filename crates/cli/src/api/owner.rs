@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use murmuration::{ChangeError, CommandError, OwnerKey, Rejected, Settings, SettingsChange};
 use serde::Deserialize;
 
 use super::request::Upload;
-use super::{ApiError, Shared};
+use super::{ApiError, Shared, request};
 use crate::RollReport;
 
 /// A recovery is under one datagram's worth of bytes, in hex.
@@ -58,8 +58,16 @@ pub(super) async fn ban(State(api): Shared, mut body: Upload) -> Result<StatusCo
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub(super) async fn call_roll(State(api): Shared) -> Result<Json<RollReport>, ApiError> {
-    Ok(Json((&api.node.call_roll().await?).into()))
+pub(super) async fn call_roll(State(api): Shared, uri: Uri) -> Result<Json<RollReport>, ApiError> {
+    #[derive(Deserialize)]
+    struct Without {
+        #[serde(default)]
+        ignore: String,
+    }
+    let Without { ignore } = request::query(&uri)?;
+    let keys = ignore.split_terminator(',').map(|key| key.parse().map_err(ApiError::bad_request));
+    let ignored = keys.collect::<Result<Vec<_>, _>>()?;
+    Ok(Json((&api.node.call_roll_without(&ignored).await?).into()))
 }
 
 pub(super) async fn recover(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {

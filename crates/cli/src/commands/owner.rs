@@ -70,7 +70,7 @@ pub struct Recover {
     #[command(flatten)]
     owner: Owner,
 
-    /// Treat these members as gone although they answer, such as one that will not vote
+    /// Treat these peers as gone although they answer, and give up whatever only they have
     #[arg(long, value_name = "KEY", value_delimiter = ',')]
     ignore: Vec<PeerId>,
 
@@ -141,10 +141,9 @@ impl Recover {
 
     async fn call_roll(&self, client: &Client) -> anyhow::Result<Roll> {
         eprintln!("Calling the roll...");
-        let mut roll = client.call_roll().await?;
+        let roll = client.call_roll_without(&self.ignore).await?;
         let state = client.status().await?.state;
         ensure!(state != Phase::Live, "this peer is live; only a world that is holding needs this");
-        roll.survivors.retain(|survivor| !self.ignore.contains(&survivor.id));
         Ok(roll)
     }
 }

@@ -6,23 +6,23 @@ use crate::chain::histories::Histories;
 use crate::chain::ledger::Ledger;
 use crate::net::poll::Poll;
 use crate::types::codec::prefix;
-use crate::types::{PeerId, Roll, Shortfall, Survivor};
+use crate::types::{Contact, PeerId, Roll, Shortfall, Survivor};
 use crate::vote::Memory;
 use crate::wire::{Message, Presence};
 
-/// Asks everyone on the roster, and those who have lately left it.
-pub(crate) fn begin(ledger: &Ledger, me: PeerId) -> Poll<Presence> {
+/// Asks everyone on the roster, those who have lately left it, and some `others`.
+pub(crate) fn begin(ledger: &Ledger, me: PeerId, others: Vec<Contact>) -> Poll<Presence> {
     let members = ledger.roster.members().map(|(_, member)| member.contact);
-    let all = members.chain(ledger.roster.former().iter().copied());
+    let all = members.chain(ledger.roster.former().iter().copied()).chain(others);
     Poll::new(Message::CallRoll, all.filter(|peer| peer.id != me))
 }
 
-/// What the answers, and this peer's `own`, add up to.
+/// What the answers, and this peer's `own`, add up to. The `ignored` count as missing.
 pub(crate) fn count(
     poll: &Poll<Presence>,
     (ledger, histories): (&Ledger, &Histories),
-    me: PeerId,
-    own: Presence,
+    (me, own): (PeerId, Presence),
+    ignored: &[PeerId],
 ) -> Roll {
     let answer = |id| if id == me { Some(&own) } else { poll.answer(id) };
     let place = |id| ledger.roster.find(id).filter(|(_, member)| member.until.is_none());
@@ -34,16 +34,18 @@ pub(crate) fn count(
             .map(|(slot, _)| slot.0),
     };
     let members = ledger.roster.members().map(|(_, member)| member.contact);
+    let is_gone = |id| id != me && (poll.answer(id).is_none() || ignored.contains(&id));
+    let present = poll.answers().filter(|(peer, _)| !is_gone(peer.id));
     Roll {
         caller: me,
         is_member: place(me).is_some(),
         history: ledger.history(),
-        latest_history: histories.latest(),
+        latest_history: histories.latest().max(ledger.history()),
         head: ledger.head,
         position: ledger.position,
         chain: prefix(&ledger.chain),
-        survivors: poll.answers().map(|(peer, presence)| survivor(peer.id, presence)).collect(),
-        missing: members.filter(|member| answer(member.id).is_none()).collect(),
+        survivors: present.map(|(peer, presence)| survivor(peer.id, presence)).collect(),
+        missing: members.filter(|member| is_gone(member.id)).collect(),
         shortfall: shortfall(ledger, |id| answer(id).map(|presence| presence.memory)),
     }
 }

@@ -62,7 +62,7 @@ impl Peer {
             }
             self.catchup.note_replayed(self.ledger().map_or(Round(0), |it| it.head));
             self.restart.on_replay();
-            self.owner_tasks.on_replay(self.cx.net.now);
+            self.roll_calls.on_replay(self.cx.net.now);
         }
     }
 

@@ -5,6 +5,7 @@
 //! every recovery that it hears of, and its head moves only along the history that stands.
 
 pub(crate) mod owner;
+pub(crate) mod roll_calls;
 
 use std::sync::Arc;
 

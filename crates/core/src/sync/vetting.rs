@@ -319,6 +319,19 @@ impl Vetting {
         Some(held)
     }
 
+    /// Whether it holds rounds that follow the head, and that neither a witness nor a server has contradicted.
+    pub fn is_undisputed(&self, own: &Ledger) -> bool {
+        self.run.as_ref().is_some_and(|run| run.first() == own.head + 1)
+            && !self.is_contested
+            && !self.witnesses.iter().any(|it| it.denies)
+    }
+
+    /// The round after the peer's head, whatever the witnesses have confirmed.
+    pub fn release_unconfirmed(&mut self) -> Option<Held> {
+        self.confirmed = self.run.as_ref()?.tip.head;
+        self.release()
+    }
+
     fn forget_run(&mut self) {
         (self.run, self.is_contested, self.confirmed) = (None, false, Round(0));
         self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));

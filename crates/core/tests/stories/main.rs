@@ -50,6 +50,7 @@ mod rechecks;
 mod redrafts;
 mod reopening;
 mod returning;
+mod roll_calls;
 mod roots;
 mod seating;
 mod signatures;

@@ -49,7 +49,7 @@ pub fn call_roll(village: &mut Village, index: usize) -> Roll {
     village.with(index, |peer, _| peer.roll().expect("it is over").clone())
 }
 
-fn recovery_by(village: &Village, signer: usize, roll: &Roll) -> OwnerCommand {
+pub fn recovery_by(village: &Village, signer: usize, roll: &Roll) -> OwnerCommand {
     let (owner, now) = (identity(signer), Date(village.now.0));
     OwnerCommand::Recovery(Recovery::sign(&village.world, &owner, roll, now))
 }

@@ -1,6 +1,6 @@
 //! The people at a simulated machine: an owner who recovers the world, and a player who repairs a peer.
 
-use murmuration_core::{Date, OwnerCommand, Peer, Phase, Recovery, Time};
+use murmuration_core::{Date, OwnerCommand, Peer, PeerId, Phase, Recovery, Rejected, Time};
 
 use super::stage::{Stage, owner_key};
 use crate::history::What;
@@ -10,6 +10,8 @@ use crate::schedule::Micros;
 #[derive(Default)]
 pub struct Owner {
     has_called_roll: bool,
+    /// The owner is rash, and leaves out whoever stands in the way of a recovery.
+    ignored: Vec<PeerId>,
 }
 
 impl Owner {
@@ -22,7 +24,7 @@ impl Owner {
     ) -> Option<What> {
         if !self.has_called_roll {
             let is_stuck = matches!(peer.status(local).phase, Phase::Holding | Phase::Diverged);
-            self.has_called_roll = is_stuck && peer.call_roll(local).is_ok();
+            self.has_called_roll = is_stuck && peer.call_roll_without(local, &self.ignored).is_ok();
             return None;
         }
         let roll = peer.roll()?.clone();
@@ -31,7 +33,12 @@ impl Owner {
         let machine = stage.ids.iter().position(|id| *id == roll.caller)? as u64;
         let date = Date(now * stage.ids.len() as u64 + machine);
         let recovery = Recovery::sign(&stage.world, &owner_key(stage.schedule), &roll, date);
-        peer.enact(local, &OwnerCommand::Recovery(recovery)).ok()?;
+        let outcome = peer.enact(local, &OwnerCommand::Recovery(recovery));
+        match outcome {
+            Err(Rejected::PeerAhead(id) | Rejected::PeerBack(id)) => self.ignored.push(id),
+            _ => self.ignored.clear(),
+        }
+        outcome.ok()?;
         let history = peer.histories().latest();
         Some(What::Recovered { history, previous: roll.history, position: roll.position })
     }

@@ -14,6 +14,8 @@ use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many of the survivors that are ahead a summary names.
+const NAMED_SURVIVORS: usize = 8;
 /// A peer takes its contacts' word that it is barred once nobody else has spoken to it for this long.
 const SHUNNED: Duration = Duration::from_secs(10);
 
@@ -77,9 +79,9 @@ pub fn describe_recovery(roll: &Roll) -> String {
         );
     }
     let ahead = survivors.iter().filter(|survivor| survivor.position > *position);
-    lines.extend(ahead.max_by_key(|survivor| survivor.position).map(|it| {
+    lines.extend(ahead.take(NAMED_SURVIVORS).map(|it| {
         format!(
-            "- {} claims position {}, but has not proved it. If you trust it, recover there instead.",
+            "- {} claims position {}, but has not proved it. The recovery is refused unless you leave it out.",
             it.id, it.position
         )
     }));
@@ -108,14 +110,22 @@ impl Node {
 
     /// Asks every member how far its history goes and whether it can vote, and fetches the longest
     /// history. Asking takes 2 s, and 10 ms more for each member that does not answer.
+    /// Fetching adds up to 45 s.
     pub fn call_roll(&self) -> Pending<Result<Roll, CommandError>> {
+        self.call_roll_without(&[])
+    }
+
+    /// The same, with some peers treated as gone although they answer. Until the next roll call, a recovery may
+    /// give up what only they have.
+    pub fn call_roll_without(&self, ignored: &[PeerId]) -> Pending<Result<Roll, CommandError>> {
         let (reply, answer) = Pending::new(Err(CommandError::Unknown));
-        let _ = self.orders.send(Order::OwnerTask(OwnerTask::CallRoll(reply)));
+        let _ = self.orders.send(Order::OwnerTask(OwnerTask::CallRoll(ignored.to_vec(), reply)));
         answer
     }
 
-    /// Goes on without the members that were missing from this peer's `roll`, if the world still holds
-    /// where that found it. **It can lose accepted events**: first show [`describe_recovery`].
+    /// Goes on without the members that were missing from this peer's `roll`. The peer first calls the roll again, and
+    /// refuses if the world has moved, one of the missing is back, or a peer that answers has a longer history.
+    /// **It can lose accepted events**: first show [`describe_recovery`].
     pub fn recover(&self, owner: &OwnerKey, roll: &Roll) -> Pending<Result<(), CommandError>> {
         self.enact(owner.recover(&self.state.world_file.world, roll))
     }
@@ -130,39 +140,57 @@ impl Node {
 
 /// A request that is answered later.
 pub(crate) enum OwnerTask {
-    CallRoll(Sender<Result<Roll, CommandError>>),
-    Enact(Box<OwnerCommand>, Sender<Result<(), CommandError>>),
+    CallRoll(Vec<PeerId>, Sender<Result<Roll, CommandError>>),
+    Enact(Box<OwnerCommand>, Done),
 }
 
-/// The requests that are under way, each with when it began.
+type Done = Sender<Result<(), CommandError>>;
+
+/// The requests that are under way.
 #[derive(Default)]
-pub(crate) struct OwnerTasks(Vec<(Instant, OwnerTask)>);
+pub(crate) struct OwnerTasks {
+    /// Those that wait for a roll call.
+    calling: Vec<OwnerTask>,
+    /// The commands that the core has taken, each with when it did.
+    enacting: Vec<(Instant, Box<OwnerCommand>, Done)>,
+}
 
 impl OwnerTasks {
     pub fn begin(&mut self, peer: &mut Peer, now: Time, task: OwnerTask) {
-        let begun = match &task {
-            OwnerTask::CallRoll(_) => peer.call_roll(now),
-            OwnerTask::Enact(command, _) => peer.enact(now, command),
+        let calls_roll = match &task {
+            OwnerTask::CallRoll(ignored, _) => peer.call_roll_without(now, ignored).map(|()| true),
+            OwnerTask::Enact(command, _) => peer.prepare(now, command),
         };
-        match (begun, task) {
+        match (calls_roll, task) {
             (Err(rejected), OwnerTask::Enact(_, reply)) => drop(reply.send(Err(rejected.into()))),
-            (Err(rejected), OwnerTask::CallRoll(reply)) => drop(reply.send(Err(rejected.into()))),
-            (Ok(()), task) => self.0.push((Instant::now(), task)),
+            (Err(rejected), OwnerTask::CallRoll(_, reply)) => {
+                drop(reply.send(Err(rejected.into())))
+            }
+            (Ok(false), OwnerTask::Enact(command, reply)) => self.enact(peer, now, command, reply),
+            (Ok(_), task) => self.calling.push(task),
         }
     }
 
-    /// Answers those that are done.
-    pub fn review(&mut self, peer: &Peer) {
-        for (began, task) in std::mem::take(&mut self.0) {
+    fn enact(&mut self, peer: &mut Peer, now: Time, command: Box<OwnerCommand>, reply: Done) {
+        match peer.enact(now, &command) {
+            Ok(()) => self.enacting.push((Instant::now(), command, reply)),
+            Err(rejected) => drop(reply.send(Err(rejected.into()))),
+        }
+    }
+
+    /// Moves them along, and answers those that are done. The core may have outputs afterwards.
+    pub fn review(&mut self, peer: &mut Peer, now: Time) {
+        for task in std::mem::take(&mut self.calling) {
             match (task, peer.roll()) {
-                (OwnerTask::CallRoll(reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
-                (OwnerTask::Enact(command, reply), _) if peer.has_enacted(&command) => {
-                    let _ = reply.send(Ok(()));
-                }
-                (OwnerTask::Enact(..), _) if began.elapsed() >= COMMAND_TIMEOUT => {}
-                (task, _) => self.0.push((began, task)),
+                (task, None) => self.calling.push(task),
+                (OwnerTask::CallRoll(_, reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
+                (OwnerTask::Enact(command, reply), _) => self.enact(peer, now, command, reply),
             }
         }
+        for (.., reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
+            let _ = reply.send(Ok(()));
+        }
+        self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);
     }
 }
 

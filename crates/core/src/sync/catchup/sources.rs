@@ -43,6 +43,12 @@ impl Catchup {
         (sources, links.len())
     }
 
+    /// Who may know of rounds after `head`: those that the roots name, and all who claim some.
+    pub fn informants(&self, net: &Net, head: Round) -> Vec<Contact> {
+        let (sources, _) = self.sources(net, Some(head));
+        self.roots.named().chain(sources.iter().map(|it| it.contact)).collect()
+    }
+
     /// Keeps the load of a replay off the lasting contacts, whose word every newcomer needs, and off relays for NAT.
     pub(super) fn spread_load(
         &mut self,

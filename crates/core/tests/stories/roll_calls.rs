@@ -1,0 +1,132 @@
+//! A recovery gives up nothing that a peer within reach has, unless the owner names that peer.
+
+use murmuration_core::wire::{Frame, Message};
+use murmuration_core::{MAX_PAYLOAD_BYTES, Phase, Rejected, Roll, Round};
+
+use crate::owner::{OWNER, enact, recovery_by};
+use crate::steps::status;
+use crate::village::{Village, identity};
+
+/// Calls the roll at peer 0, and waits for no longer than the manual says.
+fn roll_without(village: &mut Village, ignored: &[usize]) -> Roll {
+    let ignored = Vec::from_iter(ignored.iter().map(|&it| identity(it).id()));
+    village.with(0, |peer, now| peer.call_roll_without(now, &ignored)).unwrap();
+    let roll = (0..500).find_map(|_| {
+        village.run(0.1);
+        village.with(0, |peer, _| peer.roll().cloned())
+    });
+    roll.expect("the roll call ends")
+}
+
+fn recover_from(village: &mut Village, roll: &Roll) -> Result<(), Rejected> {
+    enact(village, 0, &recovery_by(village, OWNER, roll))
+}
+
+#[test]
+fn an_old_roll_does_not_recover_a_world_that_the_peer_has_heard_to_be_running() {
+    let mut village = Village::of(4);
+    village.isolate(&[0]);
+    let roll = roll_without(&mut village, &[]);
+    assert!(village.accepts(1, "accepted"));
+    village.houses.iter_mut().for_each(|house| house.fails_reads = true);
+    village.run(20.0);
+    village.cut.clear();
+    while status(&mut village, 0).rounds_behind == 0 {
+        village.run(0.01);
+    }
+    assert_eq!(status(&mut village, 0).round, roll.head);
+    assert!(recover_from(&mut village, &roll).is_err());
+    village.houses.iter_mut().for_each(|house| house.fails_reads = false);
+    village.settle();
+    assert_eq!(village.story(0), ["accepted"]);
+}
+
+#[test]
+fn a_roll_is_void_once_one_of_the_missing_is_back() {
+    let mut village = Village::of(5);
+    (1..5).for_each(|index| village.isolate(&[index]));
+    village.run(5.0);
+    let roll = roll_without(&mut village, &[]);
+    village.cut.retain(|&(from, to)| from + to != 1);
+    village.run(5.0);
+    assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerBack(identity(1).id())));
+    let roll = roll_without(&mut village, &[]);
+    assert_eq!(recover_from(&mut village, &roll), Ok(()));
+}
+
+/// Peer 0 has left, the others have gone on, and only peer 1 has survived that.
+fn with_one_survivor(lasting_contacts: &[usize]) -> Village {
+    let mut village = Village::of(4).listing(lasting_contacts);
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(12.0);
+    for _ in 0..100 {
+        village.publish(1, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();
+        village.run(0.3);
+    }
+    village.run(2.0);
+    (2..4).for_each(|index| village.cut_power(index));
+    village.run(5.0);
+    village
+}
+
+fn assert_a_prompt_recovery_keeps_all(mut village: Village) {
+    village.start(0, 0);
+    village.run(1.0);
+    let roll = roll_without(&mut village, &[]);
+    assert_eq!(roll.position, status(&mut village, 1).position);
+    assert_eq!(recover_from(&mut village, &roll), Ok(()));
+    village.settle();
+    assert!(village.accepts(1, "on we go"));
+}
+
+#[test]
+fn a_roll_call_waits_for_a_skip_to_the_survivors_history() {
+    let mut village = with_one_survivor(&[]);
+    village.houses[1].retains_from = Round(300);
+    assert_a_prompt_recovery_keeps_all(village);
+}
+
+#[test]
+fn a_recovery_keeps_the_rounds_that_wait_for_dead_lasting_contacts() {
+    assert_a_prompt_recovery_keeps_all(with_one_survivor(&[2, 3]));
+}
+
+#[test]
+fn a_history_that_cannot_be_fetched_is_given_up_only_if_its_holder_is_named() {
+    let mut village = with_one_survivor(&[]);
+    village.houses[1].fails_reads = true;
+    village.start(0, 0);
+    let roll = roll_without(&mut village, &[]);
+    assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerAhead(identity(1).id())));
+    let roll = roll_without(&mut village, &[1]);
+    assert_eq!((roll.survivors.len(), recover_from(&mut village, &roll)), (0, Ok(())));
+}
+
+#[test]
+fn a_liar_that_claims_a_longer_history_cannot_prevent_a_recovery() {
+    let mut village = Village::of(5);
+    (2..5).for_each(|index| village.cut_power(index));
+    village.forger = Some(Box::new(|from, _, frame| match frame {
+        Frame::Heartbeat(it) if from == 1 => it.head = it.head + 1000,
+        Frame::Message(Message::Present(it)) if from == 1 => it.head = it.head + 1000,
+        _ => {}
+    }));
+    village.run(5.0);
+    let roll = roll_without(&mut village, &[1]);
+    assert_eq!(recover_from(&mut village, &roll), Ok(()));
+}
+
+#[test]
+fn a_suspect_that_returns_to_a_world_with_no_quorum_says_who_is_needed() {
+    for seconds in 7..12 {
+        let mut village = Village::of(3);
+        village.cut_power(0);
+        village.run(seconds.into());
+        village.cut_power(1);
+        village.start(0, 0);
+        village.run(30.0);
+        let status = status(&mut village, 0);
+        assert_eq!(status.phase, Phase::Holding, "after {seconds} s");
+        assert!(status.shortfall.unwrap().absent.iter().any(|it| it.id == identity(1).id()));
+    }
+}
