@@ -158,14 +158,18 @@ impl Snapshots {
         [settled, last, self.candidate(me, ledger)].into_iter().flatten().collect()
     }
 
-    /// Begins to look for a sealed snapshot at or after this position, in place of any other. Returns a note
-    /// to append.
-    pub fn fetch(&mut self, net: &mut Net, at_least: Position) -> Option<NoteKind> {
+    /// The game asks for a snapshot at or after this position. Returns the first that will do, and a note to append.
+    pub fn want(&mut self, at_least: Position) -> (Position, Option<NoteKind>) {
         // A game that starts can compute the state itself. One that then meets a gap has no better source.
         let unbound = self.repeated.filter(|_| at_least == Position(0)).map(|it| it + 1);
-        self.search = Some(Search::new(unbound.unwrap_or(at_least), net.rng.u64(..)));
         self.missed = None;
-        (self.wanted.replace(at_least) != Some(at_least)).then_some(NoteKind::Wanted(at_least))
+        let is_news = self.wanted.replace(at_least) != Some(at_least);
+        (unbound.unwrap_or(at_least), is_news.then_some(NoteKind::Wanted(at_least)))
+    }
+
+    /// Begins to look for a sealed snapshot at or after this position, in place of any other.
+    pub fn fetch(&mut self, net: &mut Net, at_least: Position) {
+        self.search = Some(Search::new(at_least, net.rng.u64(..)));
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {

@@ -91,7 +91,7 @@ pub use rest::StillSeated;
 pub use runtime::runtime;
 pub use seam::WireStats;
 pub use showdown::ShowdownError;
-pub use snapshots::{Snapshot, SnapshotError};
+pub use snapshots::{Snapshot, SnapshotError, SnapshotUpload};
 pub use states::States;
 pub use stream::presence::Players;
 pub use stream::receipt::KeyFate;

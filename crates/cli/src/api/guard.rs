@@ -35,6 +35,10 @@ const READABLE: [&str; 9] = [
     "/v1/status",
 ];
 
+/// Marks a request that shows the read-only token. It must change nothing.
+#[derive(Clone)]
+pub(super) struct IsReader;
+
 pub(super) struct Guard {
     /// Hashes compare in constant time.
     token: blake3::Hash,
@@ -155,6 +159,9 @@ pub(super) async fn require_token(
     next: Next,
 ) -> Response {
     let is_reader = bearer(&request) == Some(guard.read_token);
+    if is_reader {
+        request.extensions_mut().insert(IsReader);
+    }
     let only_reads = matches!(*request.method(), Method::GET | Method::HEAD)
         && READABLE.contains(&request.uri().path());
     let is_admitted = (is_reader && only_reads) || guard.admits(&mut request);

@@ -168,3 +168,24 @@ fn a_quiet_host_drops_its_empty_rounds_and_still_gives_a_newcomer_every_event() 
     host.publish_all(&payloads(1, 1));
     assert_same_events(&host, &newcomer, 0, 57);
 }
+
+#[test]
+fn the_read_token_gets_the_sealed_snapshot_and_does_not_speak_for_a_game() {
+    let world = World::with(FAST);
+    let a = world.found("a");
+    let [b, c, wrong, gameless] = world.join_all(["b", "c", "wrong", "gameless"], &a);
+    a.publish_all(&payloads(2, 1));
+    (1..=2).for_each(|position| put(&wrong, position, b"wrong"));
+    [&a, &b, &c].into_iter().for_each(|peer| put(peer, 1, b"true"));
+    eventually("it is sealed", || wrong.status()["sealed_snapshot"].is_object().then_some(()));
+    for (name, peer) in [("wrong", &wrong), ("gameless", &gameless)] {
+        let token = std::fs::read_to_string(world.path(&format!("{name}/api-read-token"))).unwrap();
+        let bearer = format!("Bearer {}", token.trim());
+        let game = || ["snapshots", "desync"].map(|key| peer.status()[key].clone());
+        let before = game();
+        let read = || peer.call("GET /v1/snapshot", &[("authorization", &bearer)], b"");
+        let answer = eventually("it has one", || Some(read()).filter(|it| it.status == 200));
+        assert_eq!((&answer.body[..], game()), (&b"true"[..], before));
+    }
+    assert!(wrong.status()["desync"].is_object());
+}

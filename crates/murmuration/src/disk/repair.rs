@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::data_dir::DataDir;
 use crate::disk::secret_file::{if_present, is_present};
-use crate::disk::way_back;
+use crate::disk::{snapshot_store, way_back};
 use crate::{Cause, FileError, Node, Options, StartError, lock, log};
 
 const PLAN: &str = "repair";
@@ -108,7 +108,7 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     for file in if_present(snapshots).map_err(FileError::at(&folder))?.unwrap_or_default() {
-        if file.file_name().to_str().and_then(|name| name.parse().ok()) > Some(stands.0) {
+        if snapshot_store::position_of(&file.path()) > Some(stands) {
             fs::remove_file(file.path()).map_err(FileError::at(&file.path()))?;
         }
     }

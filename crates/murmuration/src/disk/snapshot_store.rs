@@ -6,12 +6,15 @@
 //!
 //! A file counts only if the log lists its hash, or the world has sealed it. A log has one history, so a snapshot of another
 //! history is never used, whichever files were deleted, restored or copied in.
+//!
+//! No file is deleted or replaced until a synced list lacks it. So a second snapshot at one position has a part of its
+//! hash in its name.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::{Range, RangeBounds};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -34,14 +37,19 @@ pub(crate) struct SnapshotStore {
     dir: PathBuf,
     /// By position. It is never locked across I/O.
     entries: Mutex<Vec<Entry>>,
-    /// The files that the log does not list. They stay until the next snapshot is stored, in case the
-    /// player puts their log back.
+    /// The other files. They stay until the next snapshot is confirmed, since the log may still list them, or the
+    /// player may put back one that does.
     strays: Mutex<Vec<Entry>>,
+    /// The sealed snapshot that was last downloaded. It is not the game's, so its file has no name and is not listed.
+    copy: Mutex<Option<(Manifest, Arc<Mutex<File>>)>>,
+    /// Whether the directory is still this run's. It is locked while a name is given or deleted.
+    is_open: Mutex<bool>,
 }
 
 #[derive(Clone)]
 struct Entry {
     manifest: Manifest,
+    path: PathBuf,
     /// Where the game's bytes start in the file.
     start: u64,
     served: Option<Instant>,
@@ -51,6 +59,10 @@ impl Entry {
     fn position(&self) -> Position {
         self.manifest.offer().position
     }
+
+    fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        read_at(&File::open(&self.path)?, self.start, range)
+    }
 }
 
 impl SnapshotStore {
@@ -59,7 +71,8 @@ impl SnapshotStore {
         create_private_dir(&dir)?;
         let paths = fs::read_dir(&dir).and_then(|all| all.map(|it| Ok(it?.path())).collect());
         let paths: Vec<PathBuf> = paths.map_err(FileError::at(&dir))?;
-        let store = Self { dir, entries: Mutex::default(), strays: Mutex::default() };
+        let (entries, strays, copy) = Default::default();
+        let store = Self { dir, entries, strays, copy, is_open: Mutex::new(true) };
         for path in paths.iter().filter(|it| it.extension().is_none_or(|it| it != ASIDE)) {
             store.take(path, listed).map_err(FileError::at(path))?;
         }
@@ -70,14 +83,16 @@ impl SnapshotStore {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if name.starts_with(DRAFT) {
             // A crash left it, and nobody was told that it was stored.
-            return fs::remove_file(path);
+            return if_present(fs::remove_file(path)).map(drop);
         }
-        let Ok(position) = name.parse().map(Position) else { return Ok(()) };
+        if position_of(path).is_none() {
+            return Ok(());
+        }
         match read_header(path) {
             Err(error) if !is_damage(&error) => return Err(error),
-            Ok(entry) if entry.position() == position && path == self.path(position) => {
+            Ok(entry) if self.names(entry.manifest.offer()).contains(&entry.path) => {
                 match listed.contains(&entry.manifest.offer()) {
-                    true => self.insert(entry, &[]),
+                    true => self.insert(entry, &[], None),
                     false => lock(&self.strays).push(entry),
                 }
             }
@@ -90,66 +105,130 @@ impl SnapshotStore {
         self.dir.join(format!("{:020}", position.0))
     }
 
+    /// The usual name of a snapshot's file, and the one that it gets if another has that.
+    fn names(&self, Offer { position, hash, .. }: Offer) -> [PathBuf; 2] {
+        let second = format!("{:020}-{}", position.0, hex::encode(&hash[..8]));
+        [self.path(position), self.dir.join(second)]
+    }
+
+    /// Keeps the directory this run's for as long as the guard lasts.
+    fn while_open(&self) -> io::Result<MutexGuard<'_, bool>> {
+        Some(lock(&self.is_open)).filter(|it| **it).ok_or(io::Error::other("the peer has stopped"))
+    }
+
+    /// Ends the writes that are under way. Call this before the directory is freed.
+    pub fn close(&self) {
+        *lock(&self.is_open) = false;
+        *lock(&self.copy) = None;
+    }
+
+    /// Those of the game's snapshots, and of the copy.
+    pub fn servable(&self) -> Vec<Manifest> {
+        let mut all = self.manifests();
+        all.extend(lock(&self.copy).iter().map(|(manifest, _)| manifest.clone()));
+        all.sort_by_key(Manifest::offer);
+        all
+    }
+
     pub fn manifests(&self) -> Vec<Manifest> {
         lock(&self.entries).iter().map(|entry| entry.manifest.clone()).collect()
     }
 
     /// Stores a snapshot durably, in place of any other at its position. Those that are `needed` stay.
+    /// Once the log lists it, [`sweep`](Self::sweep).
     pub fn put(&self, manifest: Manifest, bytes: &[u8], needed: &[Offer]) -> io::Result<()> {
+        self.replace(None, manifest, bytes, needed)
+    }
+
+    /// The same, also in place of all `after` a position. One write may run at a time.
+    pub fn replace(
+        &self,
+        after: Option<Position>,
+        manifest: Manifest,
+        bytes: &[u8],
+        needed: &[Offer],
+    ) -> io::Result<()> {
         let encoded = postcard::to_stdvec(&manifest).expect("hashes and numbers always encode");
         let header = [&MAGIC[..], &(encoded.len() as u32).to_le_bytes(), &encoded].concat();
+        drop(self.while_open()?);
+        lock(&self.copy).take_if(|(copied, _)| *copied == manifest);
         let mut file = tempfile::NamedTempFile::with_prefix_in(DRAFT, &self.dir)?;
         file.write_all(&header)?;
-        for part in bytes.chunks(SYNC_BYTES) {
-            file.write_all(part)?;
-            file.as_file().sync_data()?;
-        }
+        self.write(file.as_file(), bytes)?;
         file.as_file().sync_all()?;
-        let position = manifest.offer().position;
-        file.persist(self.path(position))?;
-        lock(&self.strays).retain(|stray| stray.position() != position);
-        // Nothing else is deleted until the new name is durable.
-        if let Err(error) = sync_dir(&self.dir) {
-            lock(&self.entries).retain(|it| it.position() != position || it.manifest == manifest);
-            return Err(error);
-        }
-        self.insert(Entry { manifest, start: header.len() as u64, served: None }, needed);
-        for stray in std::mem::take(&mut *lock(&self.strays)) {
-            let _ = fs::remove_file(self.path(stray.position()));
-        }
+        let _open = self.while_open()?;
+        let path = self.name_for(&manifest);
+        file.persist(&path)?;
+        sync_dir(&self.dir)?;
+        let entry = Entry { manifest, path, start: header.len() as u64, served: None };
+        self.insert(entry, needed, after);
         Ok(())
     }
 
-    /// Takes back the files that the log does not list and that the world has `sealed`.
-    pub fn adopt(&self, sealed: &[Offer], needed: &[Offer]) {
-        let is_sealed = |entry: &mut Entry| sealed.contains(&entry.manifest.offer());
-        let adopted = Vec::from_iter(lock(&self.strays).extract_if(.., is_sealed));
-        adopted.into_iter().for_each(|entry| self.insert(entry, needed));
+    fn write(&self, mut file: &File, bytes: &[u8]) -> io::Result<()> {
+        bytes.chunks(SYNC_BYTES).try_for_each(|part| {
+            drop(self.while_open()?);
+            file.write_all(part)?;
+            file.sync_data()
+        })
     }
 
-    /// Drops the snapshots after a position.
-    pub fn drop_after(&self, position: Position) {
-        let is_later = |entry: &mut Entry| entry.position() > position;
-        for entry in Vec::from_iter(lock(&self.entries).extract_if(.., is_later)) {
-            let _ = fs::remove_file(self.path(entry.position()));
+    /// The name that this very snapshot has, or else one that no other has.
+    fn name_for(&self, manifest: &Manifest) -> PathBuf {
+        let (entries, strays) = (lock(&self.entries), lock(&self.strays));
+        let mut all = entries.iter().chain(strays.iter());
+        let [usual, second] = self.names(manifest.offer());
+        match all.clone().find(|it| it.manifest == *manifest) {
+            Some(same) => same.path.clone(),
+            None if all.any(|it| it.path == usual) => second,
+            None => usual,
         }
+    }
+
+    /// Deletes the files that do not count. Call this once the log has synced the present list.
+    pub fn sweep(&self) {
+        let Ok(_open) = self.while_open() else { return };
+        let strays = std::mem::take(&mut *lock(&self.strays));
+        // A leftover is found again at the next start.
+        strays.into_iter().for_each(|stray| _ = fs::remove_file(stray.path));
+    }
+
+    /// Keeps a download for whoever asks next, in place of the last.
+    pub fn keep_copy(&self, manifest: Manifest, bytes: &[u8]) -> io::Result<()> {
+        *lock(&self.copy) = None;
+        let file = tempfile::tempfile_in(&self.dir)?;
+        self.write(&file, bytes)?;
+        *lock(&self.copy) = Some((manifest, Arc::new(Mutex::new(file))));
+        Ok(())
+    }
+
+    /// Takes back the files that the log does not list and that the world has `sealed`, unless the game has
+    /// another at their position.
+    pub fn adopt(&self, sealed: &[Offer], needed: &[Offer]) {
+        let taken = Vec::from_iter(lock(&self.entries).iter().map(Entry::position));
+        let fits = |it: &mut Entry| {
+            sealed.contains(&it.manifest.offer()) && !taken.contains(&it.position())
+        };
+        let adopted = Vec::from_iter(lock(&self.strays).extract_if(.., fits));
+        adopted.into_iter().for_each(|entry| self.insert(entry, needed, None));
     }
 
     /// Makes room by dropping the older snapshot that has gone unserved for longest, so that a slow
     /// download is not overtaken by a game that snapshots often.
-    fn insert(&self, entry: Entry, needed: &[Offer]) {
-        let mut entries = lock(&self.entries);
-        entries.retain(|other| other.position() != entry.position());
+    fn insert(&self, entry: Entry, needed: &[Offer], in_place_of_all_after: Option<Position>) {
+        let (mut entries, mut strays) = (lock(&self.entries), lock(&self.strays));
+        strays.extend(entries.extract_if(.., |other| {
+            other.position() == entry.position()
+                || in_place_of_all_after.is_some_and(|it| other.position() > it)
+        }));
+        strays.retain(|stray| stray.path != entry.path);
         entries.push(entry);
         entries.sort_by_key(Entry::position);
         let older = entries.iter().take(entries.len() - 1).enumerate();
         let worth = |entry: &Entry| (needed.contains(&entry.manifest.offer()), entry.served);
         let unused = older.min_by_key(|(_, entry)| worth(entry)).map(|(index, _)| index);
         if let Some(index) = unused.filter(|_| entries.len() > MAX_SNAPSHOTS) {
-            let position = entries.remove(index).position();
-            drop(entries);
-            // A leftover is dropped at the next start.
-            let _ = fs::remove_file(self.path(position));
+            strays.push(entries.remove(index));
         }
     }
 
@@ -163,12 +242,12 @@ impl SnapshotStore {
                 lock(&self.entries).iter().rfind(|it| wanted.contains(&it.position())).cloned();
             let Some(entry) = newest else { return Ok(None) };
             let Offer { position, bytes, .. } = entry.manifest.offer();
-            match self.read(&entry, 0..bytes as usize).map(|bytes| Snapshot { position, bytes }) {
+            match entry.read(0..bytes as usize).map(|bytes| Snapshot { position, bytes }) {
                 Ok(it) if Manifest::of(&it).as_ref() == Some(&entry.manifest) => {
                     return Ok(Some(it));
                 }
                 Err(error) if !is_damage(&error) => {
-                    return Err(FileError::at(&self.path(position))(error));
+                    return Err(FileError::at(&entry.path)(error));
                 }
                 _ => tracing::warn!(%position, "passed over a damaged snapshot"),
             }
@@ -185,16 +264,42 @@ impl SnapshotStore {
                 entry.served = Some(Instant::now());
                 entry.clone()
             });
-        entry.and_then(|entry| self.read(&entry, range).ok()).unwrap_or_default()
+        let read = entry
+            .map_or_else(|| self.read_copy(offer, range.clone()), |it| it.read(range.clone()).ok());
+        read.unwrap_or_default()
     }
 
-    fn read(&self, entry: &Entry, range: Range<usize>) -> io::Result<Bytes> {
-        let mut file = File::open(self.path(entry.position()))?;
-        file.seek(SeekFrom::Start(entry.start + range.start as u64))?;
-        let mut bytes = vec![0; range.len()];
-        file.read_exact(&mut bytes)?;
-        Ok(bytes.into())
+    fn read_copy(&self, offer: Offer, range: Range<usize>) -> Option<Bytes> {
+        let (_, file) = lock(&self.copy).clone().filter(|(it, _)| it.offer() == offer)?;
+        read_at(&lock(&file), 0, range).ok()
     }
+
+    /// The newest sound one of these that it holds or has a copy of. This changes nothing.
+    pub fn peek(&self, is_wanted: impl Fn(&Offer) -> bool) -> Option<Snapshot> {
+        let all = self.servable().into_iter().rev();
+        all.filter(|it| is_wanted(&it.offer())).find_map(|manifest| {
+            let offer @ Offer { position, bytes, .. } = manifest.offer();
+            let entry = lock(&self.entries).iter().find(|it| it.manifest == manifest).cloned();
+            let copy = self.read_copy(offer, 0..bytes as usize);
+            let bytes = copy.or_else(|| entry?.read(0..bytes as usize).ok())?;
+            Some(Snapshot { position, bytes }).filter(|it| Manifest::of(it) == Some(manifest))
+        })
+    }
+}
+
+/// The position that a file's name gives.
+pub(crate) fn position_of(path: &Path) -> Option<Position> {
+    let name = path.file_name()?.to_str()?;
+    let is_hash = |it: &str| it.len() == 16 && hex::decode(it).is_ok();
+    let number = name.split_once('-').filter(|it| is_hash(it.1)).map_or(name, |it| it.0);
+    number.parse().ok().map(Position)
+}
+
+fn read_at(mut file: &File, start: u64, range: Range<usize>) -> io::Result<Bytes> {
+    file.seek(SeekFrom::Start(start + range.start as u64))?;
+    let mut bytes = vec![0; range.len()];
+    file.read_exact(&mut bytes)?;
+    Ok(bytes.into())
 }
 
 fn condemn(path: &Path) -> io::Result<()> {
@@ -220,7 +325,7 @@ fn read_header(path: &Path) -> io::Result<Entry> {
         magic == *MAGIC && manifest.offer().bytes as usize <= MAX_SNAPSHOT_BYTES
     };
     let manifest = manifest.filter(sound).ok_or(io::ErrorKind::InvalidData)?;
-    Ok(Entry { manifest, start: file.stream_position()?, served: None })
+    Ok(Entry { manifest, path: path.into(), start: file.stream_position()?, served: None })
 }
 
 #[cfg(test)]
@@ -232,6 +337,7 @@ mod tests {
             Snapshot { position: Position(position), bytes: vec![position as u8; 100].into() };
         let manifest = Manifest::of(&snapshot).unwrap();
         store.put(manifest.clone(), &snapshot.bytes, &[]).unwrap();
+        store.sweep();
         manifest.offer()
     }
 
@@ -273,6 +379,23 @@ mod tests {
         assert!(store.path(Position(1)).is_file());
         put(&store, 3);
         assert!(!store.path(Position(1)).is_file());
+    }
+
+    #[test]
+    fn every_listed_snapshot_outlasts_writes_that_the_log_never_came_to_list() {
+        for (position, after) in [(5, None), (4, None), (2, Some(Position(2)))] {
+            let dir = tempfile::tempdir().unwrap();
+            let store = SnapshotStore::open(dir.path().into(), &[]).unwrap();
+            let listed = [1, 2, 3, 4].map(|position| put(&store, position));
+            let other = Snapshot { position: Position(position), bytes: "other".into() };
+            store.replace(after, Manifest::of(&other).unwrap(), &other.bytes, &[]).unwrap();
+            let relisted = Vec::from_iter(store.manifests().iter().map(Manifest::offer));
+            for (list, newest) in [(&listed[..], &[4; 100][..]), (&relisted, b"other")] {
+                let store = SnapshotStore::open(dir.path().into(), list).unwrap();
+                assert_eq!(positions(&store).len(), list.len());
+                assert_eq!(store.newest(..).unwrap().unwrap().bytes, newest);
+            }
+        }
     }
 
     #[test]

@@ -151,3 +151,43 @@ fn two_games_that_differ_are_both_told_and_the_one_that_stays_goes_on() {
     until(|| ann.status().desync.is_none());
     assert_eq!(answer(ann.snapshot(Position(1))).unwrap().unwrap().bytes, "Ann's world");
 }
+
+#[test]
+fn snapshots_that_are_being_written_at_a_stop_cost_no_confirmed_one() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    publish(&ann, &["a move"; 12]);
+    answer(ann.put_snapshot(Position(1), "confirmed")).unwrap();
+    let state = Bytes::from(vec![7; 4 << 20]);
+    let open = Vec::from_iter((2..=12).map(|it| ann.put_snapshot(Position(it), state.clone())));
+    until(|| std::fs::read_dir(game.dir.path().join("ann/snapshots")).unwrap().count() > 1);
+    ann.stop().wait();
+    let confirmed = open.into_iter().filter_map(|it| Some(answer(it).ok()?.position)).max();
+    let kept = answer(game.start("ann", None).snapshot(confirmed.unwrap_or_default())).unwrap();
+    assert!(kept.is_some(), "{confirmed:?} was confirmed");
+}
+
+/// Ann's game is wrong at position 1, and the world is at 2.
+fn with_ann_in_a_desync(game: &Game) -> [Node; 3] {
+    let (ann, bob) = game.two();
+    let cat = game.enter("cat", Some(&ann));
+    publish(&ann, &["a move"]);
+    until(|| cat.status().position == Position(2));
+    for (node, state) in [(&ann, "wrong"), (&bob, "true"), (&cat, "true")] {
+        _ = answer(node.put_snapshot(Position(1), state));
+    }
+    until(|| ann.status().desync.is_some_and(|it| it.is_settled));
+    [ann, bob, cat]
+}
+
+#[test]
+fn a_wrong_snapshot_that_arrives_after_its_desync_has_ended_is_refused() {
+    let game = Game::new(20);
+    let [ann, _bob, _cat] = with_ann_in_a_desync(&game);
+    let upload = ann.begin_snapshot();
+    until(|| answer(ann.snapshot(Position(0))).unwrap().is_some());
+    let late = answer(upload.finish(Position(2), "still wrong"));
+    assert_eq!(late.map_err(|it| it.code()), Err(ErrorCode::Desync));
+    assert_eq!(answer(ann.snapshot(Position(0))).unwrap().unwrap().bytes, "true");
+    answer(ann.put_snapshot(Position(2), "true again")).unwrap();
+}
