@@ -419,6 +419,9 @@ paths:
       description: |
         Call it when the game starts, and after a `lost` gap. Load the snapshot, then follow the
         stream after its place. After a desync it is always a sealed one.
+
+        The call speaks for the peer's game, and ends its desync. With the read-only token it
+        changes nothing.
       parameters:
         - name: at_least
           in: query

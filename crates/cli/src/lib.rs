@@ -26,7 +26,7 @@ mod worker;
 pub use advice::remedy;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
-pub use data_dir::Addresses;
+pub use data_dir::{Addresses, check_tokens};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GapItem, Item, LinkReport,
     MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report, RollReport,

@@ -76,6 +76,7 @@ pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::write_whole};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};

@@ -56,7 +56,7 @@ pub struct Shortfall {
     pub restarted: usize,
     /// How many have lost their logs, and so count only if every seat votes.
     pub blank: usize,
-    /// How many have lost their vote keys, and so never count.
+    /// How many have lost their vote keys or were started follow-only, and so do not count.
     pub keyless: usize,
     /// The seats that did not answer.
     pub absent: Vec<Contact>,
@@ -77,6 +77,13 @@ impl fmt::Display for Shortfall {
         }
         match (needed, needed_if_running) {
             (Some(0), _) => return write!(f, ", which is enough if they can reach each other"),
+            (_, None) if *keyless > 0 => {
+                return write!(
+                    f,
+                    "; start each seat with no key again, with its vote key and without follow-only; \
+                     if those keys are lost, it takes the owner's recovery to reopen the world"
+                );
+            }
             (_, None) => return write!(f, "; only the owner's recovery can reopen the world"),
             (None, Some(few)) => write!(f, "; it needs {few} of these, if they are only cut off")?,
             (Some(all), Some(few)) if few < all => {
@@ -94,6 +101,12 @@ impl fmt::Display for Shortfall {
         if needed.is_some_and(|it| it < absent.len()) {
             let most = if *seats <= CouncilSettings::FEW_SEATS { "them all" } else { "more" };
             write!(f, "; it may need {most} if their machines have been rebooted")?;
+        }
+        if *keyless > 0 {
+            write!(
+                f,
+                "; a seat with no key counts again if it has only been started follow-only, and is started without that"
+            )?;
         }
         write!(f, "; if they have moved, give it a fresh ticket from one of them")?;
         write!(f, "; or else the owner's recovery can go on without them")

@@ -16,6 +16,8 @@ use super::{Output, log, shell_word, symptoms};
 
 /// How long a running peer is watched, to tell rates from totals.
 const WATCH: Duration = Duration::from_secs(2);
+/// How long it waits for a roll call. That is enough for 1,000 silent members.
+const ROLL_CALL: Duration = Duration::from_secs(15);
 /// With less, the log fills the disk within minutes at full load.
 const LOW_DISK_BYTES: u64 = 256 << 20;
 
@@ -88,7 +90,7 @@ impl Args {
             let first = client.status().await?;
             // A peer of a large world finds out who is needed only when asked.
             if first.state == Phase::Holding && first.shortfall.is_none() {
-                drop(client.call_roll().await);
+                drop(tokio::time::timeout(ROLL_CALL, client.call_roll()).await);
             }
             let before = client.status().await?;
             tokio::time::sleep(WATCH).await;
@@ -121,7 +123,20 @@ impl Args {
         };
         let udp = self.listen.map(|addr| port("listen", addr, UdpSocket::bind(addr).map(drop)));
         let tcp = self.api.map(|addr| port("api", addr, TcpListener::bind(addr).map(drop)));
-        [stopped, log].into_iter().chain(udp).chain(tcp).collect()
+        let is_sound = log.verdict == Verdict::Ok && self.data.exists();
+        let refusal = is_sound.then(|| self.check_start().err()).flatten();
+        let start = refusal.map(|error| Verdict::Problem.on("start", error));
+        [stopped, log].into_iter().chain(start).chain(udp).chain(tcp).collect()
+    }
+
+    fn check_start(&self) -> anyhow::Result<()> {
+        let own = self.data.join(murmuration::WORLD_FILE);
+        // A host that has the owner's key certifies itself as it starts.
+        let is_host = WorldFile::owner_key_path(&own).exists();
+        let path = self.world.clone().or(own.exists().then_some(own)).filter(|_| !is_host);
+        let file = path.as_deref().map(WorldFile::load).transpose()?;
+        murmuration::check_start(&self.data, file.as_ref().map(|it| &it.world))?;
+        murmuration_cli::check_tokens(&self.data)
     }
 
     fn exposed_secrets(&self) -> Vec<Finding> {

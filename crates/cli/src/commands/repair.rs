@@ -33,5 +33,8 @@ fn describe(repaired: Option<Repaired>) -> String {
         ),
     };
     let how = if needs_contact { ", with a ticket or `run --join CONTACT`" } else { "" };
-    format!("{lost} Start the peer again{how}.")
+    format!(
+        "{lost} Any ban or change of the settings in those rounds is gone too, and the owner must \
+         repeat it. Start the peer again{how}."
+    )
 }

@@ -177,3 +177,17 @@ fn the_advice_for_a_damaged_log_heals_a_world_of_two() {
     let guest = world.join("guest", &host);
     assert_eq!(guest.publish(b"healed").ok()["position"], 2);
 }
+
+#[test]
+fn a_follower_that_is_killed_still_has_the_rounds_whose_time_it_has_told() {
+    let world = World::with("--round-ms 20");
+    let host = world.found("host");
+    let flags = format!("--follow-only --join {}", host.contact);
+    let follower = world.start("follower", &flags).live();
+    let round = |peer: &Peer| peer.status()["round"].as_u64().unwrap();
+    let times = follower.items("after=0&clock=true").filter(|it| it["type"] == "time");
+    let first = round(&follower);
+    let told = times.map(|_| round(&follower)).find(|&it| it > first + 200).unwrap();
+    drop((host, follower));
+    assert!(round(&world.start("follower", &flags)) >= told);
+}

@@ -524,3 +524,33 @@ fn a_longer_log_of_another_run_from_the_same_snapshot_is_known_for_a_copy() {
     world.shell("cp given-up/* a/log");
     world.start("a", "").holds_as_a_copy();
 }
+
+/// The stamp and the vote key go back with the log.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy() {
+    for has_company in [false, true] {
+        let world = World::new();
+        let mut a = world.found("a");
+        a.process.signal("STOP");
+        world.shell("cp -a a/log older && cp -a a/vote-key . && ln a/stamp stamp");
+        a.process.signal("CONT");
+        let b = has_company.then(|| world.join("b", &a));
+        crate::owner::accepted(&a, b"accepted");
+        a.process.signal("TERM");
+        a.process.wait();
+        drop(b);
+        world.shell("rm -r a/log && mv older a/log && mv vote-key a && ln -f stamp a/stamp");
+        assert_eq!(world.start("a", "").status()["is_copy"], true);
+    }
+}
+
+#[test]
+fn a_log_whose_only_segment_is_empty_or_gone_fails_its_check() {
+    let world = World::new();
+    world.found("a").publish(b"accepted").ok();
+    for damage in ["for file in a/log/*; do : > $file; done", "rm a/log/*"] {
+        world.shell(damage);
+        world.fails("log verify --data a", "more had been synced");
+    }
+}

@@ -203,7 +203,7 @@ fn a_client_from_a_history_that_the_world_does_not_hear_of_gets_an_error_of_its_
 }
 
 /// Two of three seal empty rounds that the owner then gives up, and one of those two is started again.
-fn return_past_a_recovery(world: &World, meanwhile: fn(&Peer)) -> [Peer; 2] {
+fn return_past_a_recovery(world: &World, meanwhile: impl Fn(&Peer)) -> [Peer; 2] {
     let a = world.found("a");
     let [b, c] = world.join_all(["b", "c"], &a);
     accepted(&b, b"kept");
@@ -241,4 +241,66 @@ fn one_whose_game_was_told_the_time_of_those_rounds_waits_for_its_player() {
     wait_for(&b, "stands_through", 1);
     std::thread::sleep(std::time::Duration::from_secs(2));
     b.get("/v1/events?after=1").is_error(409, "given_up", "murmuration repair");
+}
+
+#[test]
+fn so_does_one_that_sealed_a_ban_in_those_rounds_and_it_names_the_ban() {
+    let world = World::new();
+    let cheat = world.succeeds("id --data cheat");
+    let [_a, b] = return_past_a_recovery(&world, |_| {
+        world.orders(&format!("world ban --world world --data b --player {cheat}"));
+    });
+    let log = eventually("it has judged those rounds", || {
+        Some(fs::read_to_string(&b.log).unwrap()).filter(|it| it.contains("recovery has given up"))
+    });
+    assert!(log.contains(&format!("the ban of {}", cheat.trim())), "{log}");
+    assert_eq!(b.status()["state"], "diverged");
+}
+
+#[test]
+fn a_peer_that_is_started_after_its_ban_stops_and_says_why() {
+    let world = World::new();
+    let a = world.found("a");
+    world.succeeds(&format!("world contacts --world world --add {}", a.contact));
+    let [_b, _c, away, killed] = world.join_all(["b", "c", "away", "killed"], &a);
+    drop(away);
+    for name in ["away", "killed"] {
+        let key = world.succeeds(&format!("id --data {name}"));
+        world.orders(&format!("world ban --world world --data killed --player {key}"));
+    }
+    drop(killed);
+    let banned = a.status()["round"].as_u64().unwrap();
+    eventually("they are cut off", || (a.status()["round"].as_u64()? > banned + 130).then_some(()));
+    std::thread::scope(|scope| {
+        for name in ["away", "killed"] {
+            let run =
+                format!("run --world world --data {name} --api 127.0.0.1:0 --listen 127.0.0.1:0");
+            let world = &world;
+            scope.spawn(move || world.fails(&run, "revoked"));
+        }
+    });
+}
+
+#[test]
+fn doctor_finds_what_would_keep_a_peer_from_starting() {
+    let world = World::with("--round-ms 20 --certified");
+    certify(&world, "a");
+    drop(world.found("a"));
+    for name in ["certificate", "world-id", "vote-key", "api-token", "api-read-token"] {
+        let path = world.path("a").join(name);
+        let sound = fs::read(&path).unwrap();
+        if name == "certificate" { fs::remove_file(&path) } else { fs::write(&path, "") }.unwrap();
+        world.fails("doctor --data a --world world", "problem  start");
+        fs::write(&path, sound).unwrap();
+    }
+    world.succeeds("doctor --data a --world world");
+}
+
+#[test]
+fn another_players_certificate_in_the_folder_is_refused_even_where_none_is_needed() {
+    let world = World::new();
+    _ = ["a", "b"].map(|name| certify(&world, name));
+    fs::copy(world.path("b/certificate"), world.path("a/certificate")).unwrap();
+    let run = "run --world world --data a --found --api 127.0.0.1:0 --listen 127.0.0.1:0";
+    world.fails(run, "another");
 }

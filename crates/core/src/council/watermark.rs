@@ -84,6 +84,12 @@ impl VoteCount {
         self.series = (self.series & !GENERATION) | (series.wrapping_add(1) & GENERATION);
     }
 
+    /// Whether the log lacks votes that a watermark counts, as it also does if it has gone on in another series.
+    pub fn lacks_votes_of(&self, watermark: Watermark) -> bool {
+        let found = self.found.filter(|&(series, _)| series == watermark.series);
+        found.map_or(0, |(_, votes)| votes) < watermark.votes
+    }
+
     /// Compares the log with the last run's watermark, and carries on its series if the log is current.
     pub fn resume(&mut self, watermark: Watermark) -> Finding {
         let found = self.found.filter(|&(series, _)| series == watermark.series);
@@ -92,7 +98,7 @@ impl VoteCount {
         // never below either, so that it shows every log that is older than those.
         let is_later = |(series, _)| series & GENERATION > watermark.series & GENERATION;
         let is_later = self.found.is_some_and(is_later);
-        if votes < watermark.votes {
+        if self.lacks_votes_of(watermark) {
             let is_old = self.found.is_some() && !is_later;
             if !is_later {
                 self.missed = Some(watermark);

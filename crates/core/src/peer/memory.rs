@@ -27,6 +27,11 @@ impl Peer {
         self.restart.check_log(&mut self.cx, watermark);
     }
 
+    /// The same for a watermark that later runs may not have moved. It can show the log to be old, and never vouches for it.
+    pub fn check_log_loosely(&mut self, watermark: Watermark) {
+        self.restart.check_log_loosely(&mut self.cx, watermark);
+    }
+
     /// Says that its player has vouched for the log. Call this at that start and at every later one, before
     /// anything else. If the log was a backup, any position may have had another event in some other run.
     pub fn note_trust(&mut self) {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::Barred;
 use crate::chain::change::Recovery;
 use crate::chain::histories::Histories;
 use crate::chain::ledger::Ledger;
@@ -29,6 +30,8 @@ const WITNESS_PATIENCE: Duration = Duration::from_secs(35);
 const LONGEST_WAIT: Duration = Duration::from_secs(45);
 /// A recovery may follow the last question of a roll call by this much.
 const FRESH: Duration = Duration::from_secs(10);
+/// A peer that has turned this one away is taken to be running for this long, which outlasts the pause between dials.
+const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct RollCalls {
@@ -44,6 +47,8 @@ pub(crate) struct RollCalls {
     fetched: Option<Time>,
     /// The last round that it has checked, and since when it has waited there for witnesses.
     unwitnessed: Option<(Round, Time)>,
+    /// The last peer that turned this one away, why, and when.
+    refusal: Option<(PeerId, Barred, Time)>,
 }
 
 /// One round of questions.
@@ -109,6 +114,18 @@ impl RollCalls {
     /// A replay has brought a round.
     pub fn on_replay(&mut self, now: Time) {
         self.fetched = Some(now);
+    }
+
+    pub fn on_refusal(&mut self, now: Time, by: PeerId, why: Barred) {
+        if !self.ignored.contains(&by) {
+            self.refusal = Some((by, why, now));
+        }
+    }
+
+    /// A peer that seems missing only because it turns this one away, and its reason.
+    pub fn refusal(&self, now: Time) -> Option<(PeerId, Barred)> {
+        let (by, why, then) = self.refusal?;
+        (now.since(then) < REFUSAL_LIFE && !self.ignored.contains(&by)).then_some((by, why))
     }
 
     /// Takes an answer. One who is ahead is asked for its history.
@@ -220,6 +237,8 @@ impl RollCalls {
         // With these the council may have its quorum, and seal the next round at any moment.
         let dismissed = roll.survivors.iter().find(|it| terms.leaves_out(it)).map(|it| it.id);
         let unasked = heard.find(|link| roll.missing.iter().any(|it| it.id == link.peer));
-        dismissed.or(unasked.map(|it| it.peer)).map_or(Ok(()), |it| Err(Rejected::PeerBack(it)))
+        let refuser = self.refusal(net.now).map(|(by, _)| by);
+        let back = dismissed.or(unasked.map(|it| it.peer)).or(refuser);
+        back.map_or(Ok(()), |it| Err(Rejected::PeerBack(it)))
     }
 }

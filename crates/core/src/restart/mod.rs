@@ -126,6 +126,12 @@ impl Restart {
         }
     }
 
+    pub fn check_log_loosely(&mut self, cx: &mut Context, watermark: Watermark) {
+        if self.vote_count.lacks_votes_of(watermark) {
+            self.check_log(cx, Watermark { whole_from: None, ..watermark });
+        }
+    }
+
     /// The player has vouched for the log, at this start or an earlier one.
     pub fn note_trust(&mut self) {
         self.fence.was_trusted = true;

@@ -89,7 +89,7 @@ fn a_holding_peer_names_who_is_needed_and_is_right() {
     village.start(4, 4);
     let (needs, reason) = shortfall(&mut village, 0);
     assert_eq!((needs.keyless, needs.needed), (1, None));
-    assert!(reason.contains("only the owner's recovery"), "{reason}");
+    assert!(reason.contains("if those keys are lost, it takes the owner's recovery"), "{reason}");
     village.cut_power(4);
     village.rekeyed.clear();
     village.start(4, 4);

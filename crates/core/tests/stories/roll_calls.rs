@@ -1,7 +1,7 @@
 //! A recovery gives up nothing that a peer within reach has, unless the owner names that peer.
 
 use murmuration_core::wire::{Frame, Message};
-use murmuration_core::{MAX_PAYLOAD_BYTES, Phase, Rejected, Roll, Round};
+use murmuration_core::{Barred, MAX_PAYLOAD_BYTES, Phase, Rejected, Roll, Round};
 
 use crate::owner::{OWNER, enact, recovery_by};
 use crate::steps::status;
@@ -129,4 +129,26 @@ fn a_suspect_that_returns_to_a_world_with_no_quorum_says_who_is_needed() {
         assert_eq!(status.phase, Phase::Holding, "after {seconds} s");
         assert!(status.shortfall.unwrap().absent.iter().any(|it| it.id == identity(1).id()));
     }
+}
+
+#[test]
+fn a_seat_that_comes_back_as_a_follower_is_told_to_vote_again() {
+    let mut village = Village::of(2);
+    village.cut_power(1);
+    village.followers.insert(1);
+    village.start(1, 1);
+    village.run(10.0);
+    assert!((0..2).all(|index| village.reason(index).contains("without follow-only")));
+}
+
+#[test]
+fn a_peer_that_is_turned_away_says_so_and_neither_advises_nor_takes_a_recovery() {
+    let mut village = Village::of(3);
+    village.isolate(&[0]);
+    village.run(5.0);
+    village.with(0, |peer, now| peer.handle_refusal(now, identity(1).id(), Barred::Revoked));
+    let roll = roll_without(&mut village, &[]);
+    let reason = village.reason(0);
+    assert!(reason.contains("turns it away") && !reason.contains("recovery"), "{reason}");
+    assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerBack(identity(1).id())));
 }

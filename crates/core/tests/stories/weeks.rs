@@ -231,3 +231,32 @@ fn print_how_many_evenings_need_the_owner() {
         println!("suspend {suspend}, rollbacks {rollbacks:?}: {counts:?}, {pauses} pauses");
     }
 }
+
+#[test]
+fn the_last_one_to_suspend_rests_only_while_nobody_who_plays_needs_its_seat() {
+    let mut village = Village::of(2);
+    for friend in 0..2 {
+        village.with(friend, Peer::suspend);
+        village.run(12.0);
+        assert!(village.with(friend, |peer, _| peer.is_resting()));
+    }
+    village.with(0, Peer::resume);
+    let may_sleep = (0..3000).any(|_| {
+        village.run(0.01);
+        village.phase(0) == murmuration_core::Phase::Live
+            && village.with(1, |peer, _| peer.is_resting())
+    });
+    village.cut_power(1);
+    village.run(5.0);
+    assert!(may_sleep && village.accepts(0, "alone"));
+}
+
+#[test]
+fn the_only_voter_does_not_rest_while_a_follower_plays_on() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    for (friend, rests) in [(0, false), (1, true)] {
+        village.with(friend, Peer::suspend);
+        village.run(12.0);
+        assert_eq!(village.with(0, |peer, _| peer.is_resting()), rests);
+    }
+}

@@ -174,6 +174,16 @@ impl DataDir {
         let has_log = !recovered.is_empty();
         let progress = has_log.then(|| log.progress());
         let (mut provenance, usage) = (evidence.judge(progress), evidence.usage(progress));
+        if let Some((end, synced)) = progress.zip(evidence.own.map(|it| it.progress))
+            && end != synced
+            && synced.includes(end)
+        {
+            tracing::warn!(
+                "the log ends in segment {} at byte {}, and more had been synced, so it is damaged or is an old copy",
+                end.segment,
+                end.bytes
+            );
+        }
         // Runs that went on from one backup unnoticed have one lineage.
         let mut last_event = EventMark::default();
         for stamp in evidence.all().filter(|_| !options.trust_folder) {
@@ -235,6 +245,14 @@ impl DataDir {
     pub fn snapshot_store(&self, recovered: &[Record]) -> Result<SnapshotStore, FileError> {
         let listed = recovered.iter().rev().find_map(Record::snapshots).unwrap_or_default();
         SnapshotStore::open(self.path.join("snapshots"), listed)
+    }
+
+    /// Reads the small files that a start needs, as far as they are there.
+    pub fn check_files(&self) -> Result<(), FileError> {
+        for path in [IDENTITY, VOTE_KEY, "world-id"].map(|name| self.path.join(name)) {
+            is_present(&path)?.then(|| read_key(&path)).transpose()?;
+        }
+        self.doubts().and(self.certificate()).map(drop)
     }
 
     /// The certificate that was put here, if any.

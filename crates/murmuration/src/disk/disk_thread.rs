@@ -32,6 +32,8 @@ enum Query {
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
+    Timed(oneshot::Sender<bool>),
+    CheckpointChecksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
 }
 
 /// What the disk thread tells the driver. The channel closes once the directory is free.
@@ -104,6 +106,23 @@ impl DiskHandle {
     /// Replies once everything that was appended before this call is synced.
     pub fn when_synced(&self, reply: oneshot::Sender<()>) {
         let _ = self.jobs.send(Job::Read(Query::Synced(reply)));
+    }
+
+    /// Has even empty rounds synced before they are delivered. Says whether the earlier ones now are.
+    pub fn sync_every_round(&self) -> Pending<bool> {
+        let (reply, answer) = Pending::new(false);
+        let _ = self.jobs.send(Job::Read(Query::Timed(reply)));
+        answer
+    }
+
+    /// The [checksum of the log's checkpoint](Log::checkpoint_checksum_at) at a position, unless it is closed.
+    pub fn checkpoint_checksum_at(
+        &self,
+        position: Position,
+    ) -> Pending<Option<Result<Option<u32>, Stopped>>> {
+        let (reply, answer) = Pending::new(None);
+        let _ = self.jobs.send(Job::Read(Query::CheckpointChecksum(position, reply)));
+        answer
     }
 
     pub fn set_doubts(&self, doubts: Doubts) {
@@ -183,6 +202,15 @@ fn serve(
             }
             Some(Query::Records(read, reply)) => {
                 drop(reply.send(log.look(|log| log.read(read))?.unwrap_or_default()))
+            }
+            Some(Query::CheckpointChecksum(position, reply)) => {
+                let checksum = log.look(|log| log.checkpoint_checksum_at(position))?;
+                drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
+            }
+            Some(Query::Timed(reply)) => {
+                log.is_timed = true;
+                log.settle()?;
+                _ = reply.send(true);
             }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}

@@ -6,7 +6,8 @@
 use std::fs;
 use std::path::Path;
 
-use murmuration_core::{Branch, Position, Record, rewind};
+use murmuration_core::wire::{Change, Item};
+use murmuration_core::{Block, Branch, Position, Read, Record, Round, rewind};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::data_dir::DataDir;
@@ -59,20 +60,43 @@ impl Node {
         options
     }
 
-    /// Resolves if a recovery has given up only empty rounds of this peer's, and no reader can have had a wake-up in
-    /// those. A [repair] then takes nothing from any game, so nobody need be asked.
+    /// Resolves if the rounds of this peer's that a recovery has given up hold no event and none of the owner's commands,
+    /// and no reader can have had a wake-up in them. A [repair] then takes nothing from anyone, so nobody need be asked.
     pub async fn needs_harmless_repair(&self) {
         let (state, mut phase) = (&self.state, self.state.phase.subscribe());
-        let lost_no_event = || {
+        let with_no_event = || {
             let peer = lock(&state.peer);
-            peer.given_up().is_some_and(|it| Some(it.position) == peer.players().map(|it| it.0))
+            peer.given_up().filter(|it| Some(it.position) == peer.players().map(|it| it.0))
         };
         loop {
             let is_given_up = phase.borrow_and_update().1 == Cause::GivenUp;
-            if is_given_up && lost_no_event() && state.timed.is_surely_absent() {
+            if let Some(branch) = with_no_event().filter(|_| is_given_up)
+                && !self.may_have_commands_after(branch.round).await
+                && state.timed.is_surely_absent()
+            {
                 return;
             }
             phase.changed().await.expect("this handle keeps the sender");
+        }
+    }
+
+    /// Whether the log has a ban or a change of the settings after a round, or cannot show that it has none.
+    async fn may_have_commands_after(&self, mut round: Round) -> bool {
+        let mut has_any = false;
+        loop {
+            let read = Read::Blocks { from: round + 1, count: u8::MAX.into() };
+            let before = round;
+            for record in self.state.disk.records(read).await {
+                if let Record::Block(block) = record
+                    && block.round() == round + 1
+                {
+                    round = block.round();
+                    has_any |= warn_of_commands(&block);
+                }
+            }
+            if round == before {
+                return has_any || round < self.status().round;
+            }
         }
     }
 
@@ -86,6 +110,22 @@ impl Node {
             }
         });
     }
+}
+
+/// Logs the owner's commands in a round that was given up. Returns whether there are any.
+fn warn_of_commands(block: &Block) -> bool {
+    let items = block.set.parcels().iter().flat_map(|parcel| parcel.items());
+    let commands = Vec::from_iter(items.filter_map(|item| match item {
+        Item::Change(Change::Revoke(it)) => Some(format!("the ban of {}", it.player)),
+        Item::Change(Change::Amend(it)) => {
+            Some(format!("revision {} of the settings", it.settings.revision))
+        }
+        _ => None,
+    }));
+    for command in &commands {
+        tracing::warn!("the owner's recovery has given up {command}, so the owner must repeat it");
+    }
+    !commands.is_empty()
 }
 
 /// Carries out the plan, if there is one. Each step can be repeated.

@@ -1,13 +1,15 @@
 //! What a peer does with its data directory before it runs. Everything here blocks.
 
-use murmuration_core::{Identity, LogIndex, Output, Peer, Record};
+use std::path::Path;
+
+use murmuration_core::{Config, Identity, LogIndex, Output, Peer, Record, Time};
 
 use crate::disk::data_dir::DataDir;
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
-use crate::log::Log;
+use crate::log::{self, Log};
 use crate::seam::{Disk, Wrapper};
-use crate::{Options, StartError};
+use crate::{Options, StartError, World, random};
 
 /// A locked and checked directory.
 pub(crate) struct Opened {
@@ -66,6 +68,29 @@ pub(crate) fn open(
         never_ran: usage == Usage::Never,
         has_run_here,
     })
+}
+
+/// Makes those checks of a start that only read, in the directory of a peer that has run. Given its world, that includes
+/// whether the peer is welcome there, as far as its own log shows.
+pub fn check_start(data_dir: &Path, world: Option<&World>) -> Result<(), StartError> {
+    let dir = DataDir::existing(data_dir)?;
+    dir.check_files()?;
+    let recovered = log::recoverable(&mut dir.files())?;
+    let has_history = matches!(recovered.first(), Some(Record::Checkpoint(_)));
+    let Some(world) = world.filter(|_| has_history) else { return Ok(()) };
+    let identity = Identity::from_secret(dir.secret()?).with_certificate(dir.certificate()?);
+    let config = Config {
+        world: world.clone(),
+        identity: identity.clone(),
+        addr: ([0; 4], 0).into(),
+        relay: None,
+        roots: Default::default(),
+        found: false,
+        never_ran: false,
+    };
+    let peer = Peer::new(config, recovered, random(), Time(0)).map_err(StartError::Recover)?;
+    let standing = peer.gate().admits(identity.id(), identity.certificate());
+    standing.map_err(|why| StartError::Recover(why.into()))
 }
 
 /// Syncs the first checkpoint of a peer that has just founded the world, and then marks the world's

@@ -11,6 +11,8 @@ use murmuration_core::{Peer, Watermark};
 
 use crate::FileError;
 
+const HANDED_OVER: &str = "left";
+
 /// The file of one key in one world, and what it holds.
 pub(crate) struct WatermarkFile {
     path: PathBuf,
@@ -38,7 +40,10 @@ impl WatermarkFile {
         let mut open = || {
             let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
             file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
-            Watermark::from_bytes(&bytes).into_iter().for_each(|last| peer.check_log(last));
+            match Watermark::from_bytes(&bytes) {
+                Some(last) => peer.check_log(last),
+                None => handed_over(&path).into_iter().for_each(|it| peer.check_log_loosely(it)),
+            }
             let is_roots_setup = is_first_run && file.as_ref().map_or(Ok(false), is_roots)?;
             let mut this = Self { path: path.clone(), file, stored: None, is_roots_setup };
             this.store(peer.watermark()).map(|()| this)
@@ -59,19 +64,36 @@ impl WatermarkFile {
         Ok(())
     }
 
-    /// Notes that the world's only member has stopped politely. No other user could move or remove root's file, so
-    /// it would keep a service from starting. Without it the next start counts as a reboot, and waits for nobody.
-    pub fn hand_over(&mut self) -> io::Result<()> {
-        if self.is_roots_setup { self.remove() } else { Ok(()) }
+    /// Notes that the peer has left the roster, or else has stopped politely as the world's only member. No other user
+    /// could move or remove root's file, so it would keep a service from starting. It therefore gets another name, under
+    /// which all can read it. The next start counts as a reboot, but still notices an old log.
+    pub fn hand_over(&mut self, is_off_roster: bool) -> io::Result<()> {
+        if let Some(file) = &self.file
+            && (self.is_roots_setup || (is_off_roster && is_roots(file)?))
+        {
+            #[cfg(unix)]
+            file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o444))?;
+            fs::rename(&self.path, self.path.with_extension(HANDED_OVER))?;
+            self.file = None;
+        }
+        Ok(())
     }
 
-    pub fn remove(&mut self) -> io::Result<()> {
+    fn remove(&mut self) -> io::Result<()> {
         if self.file.is_some() {
             fs::remove_file(&self.path)?;
         }
         self.file = None;
         Ok(())
     }
+}
+
+/// What root has [handed over](WatermarkFile::hand_over). Anyone else's file of that name counts for nothing.
+fn handed_over(path: &Path) -> Option<Watermark> {
+    let path = path.with_extension(HANDED_OVER);
+    #[cfg(unix)]
+    fs::symlink_metadata(&path).ok().filter(|it| std::os::unix::fs::MetadataExt::uid(it) == 0)?;
+    Watermark::from_bytes(&fs::read(path).ok()?)
 }
 
 /// Opens or makes the file. There is none if it is not there and cannot be made.

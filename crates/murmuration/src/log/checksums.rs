@@ -1,12 +1,14 @@
 //! The checksum of a position, even of the last one that retention has dropped.
 
-use murmuration_core::{Position, Record};
+use std::sync::Arc;
+
+use murmuration_core::{Checkpoint, Position, Record};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{Kind, Label};
 use super::{Log, spans_from};
 use crate::LogError;
-use crate::stream::bookmark::{checksum_of_block, checksum_of_prefix};
+use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint, checksum_of_prefix};
 
 /// The last position that was dropped from the start of a log. A reader there has missed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,12 +49,23 @@ impl Log {
 
     /// A peer that has skipped to a position never had its block.
     fn checksum_in_checkpoint(&mut self, position: Position) -> Result<Option<u32>, LogError> {
+        Ok(self.checkpoint_at(position)?.and_then(|it| it.last_event()).map(checksum_of_prefix))
+    }
+
+    /// What such a peer hands out if its checkpoint does not name that block, or if it is of release 427adc4f.
+    pub fn checkpoint_checksum_at(&mut self, position: Position) -> Result<Option<u32>, LogError> {
+        let id = self.checkpoint_at(position)?.and_then(|it| it.ledger().own_id());
+        Ok(id.map(checksum_of_checkpoint))
+    }
+
+    /// The first at a position.
+    fn checkpoint_at(&mut self, position: Position) -> Result<Option<Arc<Checkpoint>>, LogError> {
         let Some(segment) = self.segments.iter().find(|it| it.start() == Some(position)) else {
             return Ok(None);
         };
         let bytes = segment.checkpoints[0].bytes.clone();
         Ok(match segment.read(&mut *self.disk, bytes, &mut |_, _| true)?.pop() {
-            Some(Record::Checkpoint(it)) => it.last_event().map(checksum_of_prefix),
+            Some(Record::Checkpoint(it)) => Some(it),
             _ => None,
         })
     }

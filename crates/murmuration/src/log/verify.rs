@@ -86,6 +86,9 @@ pub(crate) fn verify(
     {
         return Err(LogError::Shortened { segment: end.segment, offset: end.bytes });
     }
+    if let Some(synced) = synced.filter(|it| scan.segments.is_empty() && it.has_records()) {
+        return Err(LogError::Shortened { segment: synced.segment, offset: 0 });
+    }
     let mut audit = Audit::default();
     for (segment, span) in super::spans_from(&scan.segments, |_| false) {
         for record in segment.read(disk, span.bytes.clone(), &mut |_, _| true)? {

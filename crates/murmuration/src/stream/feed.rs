@@ -3,11 +3,11 @@
 //! The peer only ever pushes here. A reader that falls behind what is kept goes to the log, so no
 //! reader can slow the peer or make it hold more.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use murmuration_core::{Event, Gap, Position, Record};
 
-use crate::stream::bookmark::checksum_of_block;
+use crate::stream::bookmark::{checksum_of_block, checksum_of_prefix};
 use crate::stream::clock::Moment;
 use crate::{Delivery, Presence, Stopped};
 
@@ -130,6 +130,8 @@ pub(crate) struct Feed {
     pub head: Position,
     /// The checksum of that position, if the log has it.
     checksum: Option<u32>,
+    /// Those of the later positions that the peer is skipping to.
+    skips: BTreeMap<Position, u32>,
     pub stopped: Option<Stopped>,
 }
 
@@ -142,6 +144,7 @@ impl Feed {
             complete_from: head + 1,
             head,
             checksum,
+            skips: BTreeMap::new(),
             stopped: None,
         }
     }
@@ -160,6 +163,12 @@ impl Feed {
             }
             _ => self.checksum.filter(|_| position == self.head),
         }
+    }
+
+    /// Takes a checkpoint that is being appended. If a lost gap ends there, the checkpoint stands in for the block.
+    pub fn expect(&mut self, checkpoint: &murmuration_core::Checkpoint) {
+        let checksum = checkpoint.last_event().filter(|_| checkpoint.position() > self.head);
+        self.skips.extend(checksum.map(|it| (checkpoint.position(), checksum_of_prefix(it))));
     }
 
     pub fn push(&mut self, record: Record) {
@@ -184,7 +193,9 @@ impl Feed {
         self.bytes += bytes;
         self.recent.push_back(Entry { record, through, bytes });
         if through > self.head {
-            (self.checksum, self.head) = (self.checksum_at(through), through);
+            let checksum = self.checksum_at(through).or(self.skips.get(&through).copied());
+            (self.checksum, self.head) = (checksum, through);
+            self.skips.retain(|&position, _| position > through);
         }
     }
 

@@ -82,6 +82,11 @@ impl State {
             if logged == Some(checksum) || self.is_other_checksum(position, checksum) {
                 return Ok(Verdict::Stands(checked));
             } else if logged.is_some() {
+                // A ledger names only its latest checkpoints.
+                let of_checkpoint = self.disk.checkpoint_checksum_at(position).await;
+                if of_checkpoint.unwrap_or_else(|| Err(self.why_stopped()))? == Some(checksum) {
+                    return Ok(Verdict::Stands(checked));
+                }
                 // Nothing shows where the two parted.
                 return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
             }

@@ -90,13 +90,20 @@ impl Source {
         }
     }
 
-    /// Has the folder say that a reader is told of world time.
-    pub async fn note_time(self) -> Result<(), Stopped> {
+    /// Has the folder say that a reader is told of world time, and keep every round whose time it can be told.
+    pub async fn note_time(mut self) -> Result<(), Stopped> {
         let state = self.state.clone();
         if !state.timed.is_noted() {
             // The runtime of a peer that has stopped may be gone, and its log can still be read.
             let noted = self.state.runtime.spawn_blocking(move || state.timed.note()).await;
             noted.unwrap_or_else(|_| self.state.timed.note()).map_err(Stopped::unreadable)?;
+        }
+        if !self.state.disk.sync_every_round().await {
+            // A log that has been closed has every round, unless it has failed.
+            let stopped = self.feed.wait_for(|it| it.stopped.is_some()).await;
+            if let Ok(Some(failure @ Stopped::Log(_))) = stopped.map(|it| it.stopped.clone()) {
+                return Err(failure);
+            }
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
     AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
-    Recovery, Revocation, Roll, Time, Validity, World,
+    Recovery, Revocation, Roll, Roots, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -70,6 +70,8 @@ pub fn describe_recovery(roll: &Roll) -> String {
         }
         .into(),
         "- If they are running behind a network cut, it is also all that they go on to deliver."
+            .into(),
+        "- The same goes for bans and changes of the settings. Repeat any that this peer lacks."
             .into(),
     ];
     if roll.latest_history != roll.history {
@@ -211,7 +213,7 @@ pub(crate) struct Standing {
     gate: SharedGate,
     founding: SharedFounding,
     me: (PeerId, Option<Validity>),
-    /// The keys whose word it takes on that: its player's contacts.
+    /// The keys whose word it takes on that, besides the lasting contacts': its player's contacts.
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
@@ -228,15 +230,14 @@ impl Standing {
         Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
-    /// Passes the core's gate and founding on to the transport. Returns whether the gate has just shut on this peer.
-    pub fn follow(&mut self, peer: &Peer) -> bool {
+    /// Passes the core's gate and founding on to the transport.
+    pub fn follow(&mut self, peer: &Peer) {
         if let Some(founding) = peer.founding() {
             self.founding.get_or_init(|| founding);
         }
         let (gate, before) = (peer.gate(), self.barred);
         self.barred = before.or(gate.standing(self.me.0, self.me.1).err());
         *lock(&self.gate) = gate;
-        self.barred != before
     }
 
     pub fn spoken_to(&mut self) {
@@ -244,11 +245,11 @@ impl Standing {
     }
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
-    pub fn turned_away(&mut self, by: PeerId, why: Barred) -> Result<(), Stopped> {
+    pub fn turned_away(&mut self, by: PeerId, why: Barred, roots: &Roots) -> Result<(), Stopped> {
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
         }
-        if !self.believed.contains(&by) {
+        if !self.believed.contains(&by) && roots.lasting_contacts.iter().all(|it| it.id != by) {
             return Ok(());
         }
         let since = self.shunned_since.get_or_insert_with(Instant::now);

@@ -60,3 +60,17 @@ fn a_blocking_wait_under_an_async_main_ends() {
     let outcome = has_ended.recv_timeout(PATIENCE);
     assert!(outcome.is_ok(), "`wait` hangs, with the peer at position {}", ann.status().position);
 }
+
+#[test]
+fn a_newcomer_that_has_skipped_to_a_position_gives_it_the_same_place_as_the_others() {
+    let game = fast_world(2);
+    let ann = game.enter("ann", None);
+    publish(&ann, &["the last event"]);
+    until(|| ann.status().checkpoint.is_some_and(|it| it.position == Position(1)));
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    (options.join, options.trust) = (vec![ann.status().contact.into()], ann.status().checkpoint);
+    let bob = game.run(options);
+    let first = next_item(&mut bob.subscribe(Position(0))).unwrap();
+    assert!(matches!(first, Delivery::Gap(Gap::Lost { .. })), "{first:?}");
+    assert_eq!(bob.place(), ann.place());
+}

@@ -40,9 +40,19 @@ impl Membership {
         }
     }
 
-    /// Nothing keeps this leaver any longer. Returns whether it rests, and so must not stop.
-    pub fn comes_to_rest(&mut self) -> bool {
-        self.rest = self.rest.and(Some(Rest::Resting));
+    /// Takes whether this leaver [must stay](Self::must_stay). Returns whether it is suspended, and so must not stop.
+    pub fn review_rest(&mut self, cx: &Context, ledger: Option<&Ledger>, must_stay: bool) -> bool {
+        let member = |id| ledger?.roster.find(id).map(|it| it.1).filter(|it| it.until.is_none());
+        let plays_on = |(_, link): (_, &Link)| {
+            link.alive && !link.heartbeat.flags.leaving && member(link.peer).is_some()
+        };
+        // The last one out rests in its seat, which is needed again as soon as another comes back.
+        let is_needed = member(cx.me).is_some() && (must_stay || cx.net.links().any(plays_on));
+        self.rest = self.rest.map(|rest| match rest {
+            Rest::HandingOver | Rest::Needed if must_stay => rest,
+            _ if is_needed => Rest::Needed,
+            _ => Rest::Resting,
+        });
         self.rest.is_some()
     }
 
