@@ -973,6 +973,7 @@ components:
         stands: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
         generation: { $ref: "#/components/schemas/Generation" }
+        certified_ms: { type: integer, description: "With a ban's `bad_request`, the date of a certificate that it would not void, in milliseconds since 1970." }
 
     Receipt:
       type: object

@@ -33,6 +33,9 @@ pub struct Problem {
     /// With a cursor's `not_found`, what the commit that creates it must name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<u32>,
+    /// With a ban's `bad_request`, the date of a certificate that it would not void.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certified_ms: Option<u64>,
 }
 
 impl Problem {
@@ -46,6 +49,7 @@ impl Problem {
             stands: None,
             through: None,
             generation: None,
+            certified_ms: None,
         }
     }
 
@@ -109,7 +113,12 @@ impl From<PublishError> for Problem {
 
 impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
-        Self::of(error)
+        match error {
+            CommandError::Rejected(murmuration::Rejected::CertifiedLater(date)) => {
+                Self { certified_ms: Some(date.0), ..Self::of(error) }
+            }
+            _ => Self::of(error),
+        }
     }
 }
 

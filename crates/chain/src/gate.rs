@@ -58,6 +58,9 @@ pub struct Gate {
     /// When the latest certificate that it has let in was issued. From version 2.
     #[serde(skip)]
     pub(crate) latest_certificate: Date,
+    /// Never set in a ledger's own gate.
+    #[serde(skip)]
+    spared: Option<PeerId>,
     /// That of the round that is being applied.
     #[serde(skip)]
     version: LedgerVersion,
@@ -93,6 +96,7 @@ impl Gate {
             grace: None,
             calendar: Calendar::default(),
             latest_certificate: Date(0),
+            spared: None,
             version: LedgerVersion::V0,
         }
     }
@@ -109,7 +113,8 @@ impl Gate {
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
         let verified = certificate.map_or(Err(Barred::Uncertified), |it| self.check(player, it));
-        let is_spared = self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
+        let is_spared = self.spared == Some(player)
+            || self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
         if self.certified && !is_spared { verified.map(Some) } else { Ok(verified.ok()) }
     }
 
@@ -151,6 +156,7 @@ impl Gate {
         let is_over = |it: &Grace| it.until <= date || !it.players.contains(&player);
         match when {
             _ if self.revoked.get(&player).is_some_and(voids) => Err(Barred::Revoked),
+            _ if self.spared == Some(player) => Ok(()),
             Some(own) if self.certified && own.expires <= date => Err(Barred::Expired),
             None if self.grace.as_ref().is_some_and(is_over) => Err(Barred::Uncertified),
             _ => Ok(()),
@@ -174,6 +180,11 @@ impl Gate {
     /// Whether players need certificates.
     pub fn is_certified(&self) -> bool {
         self.certified
+    }
+
+    /// Whether the roster may list one who is barred. The last voter outlasts its ban, until there is another.
+    pub(crate) fn may_bar_members(&self) -> bool {
+        self.certified || (self.version >= LedgerVersion::V2 && !self.revoked.is_empty())
     }
 
     /// In version 0, a world that needs no certificates takes no notice of them, or of revocations.
@@ -277,7 +288,25 @@ impl Gate {
 
     #[doc(hidden)]
     pub fn has_revoked(&self, revocation: &Revocation) -> bool {
-        self.revoked.get(&revocation.player).is_some_and(|known| known.through >= revocation.issued)
+        self.revoked_through(revocation.player) >= Some(revocation.issued)
+    }
+
+    /// The date up to which a player's certificates are void, if it is banned.
+    #[doc(hidden)]
+    pub fn revoked_through(&self, player: PeerId) -> Option<Date> {
+        self.revoked.get(&player).map(|it| it.through)
+    }
+
+    /// When the latest certificate that it has let in was issued.
+    #[doc(hidden)]
+    pub fn latest_certificate(&self) -> Date {
+        self.latest_certificate
+    }
+
+    /// The same gate for a driver, in which the `last` voter needs no valid certificate, since the roster keeps it.
+    #[doc(hidden)]
+    pub fn sparing(&self, last: Option<PeerId>) -> Self {
+        Self { spared: last, ..self.clone() }
     }
 
     /// Returns whether the revocation is authentic and new. Only a player that `is_listed` keeps its

@@ -9,6 +9,7 @@ mod amendments;
 mod authentic;
 mod clients;
 mod encoding;
+mod foresight;
 mod founding;
 mod handovers;
 mod sequel;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::authentic::{Authentic, clients_events_in};
+pub use self::foresight::Foreseen;
 pub use self::sequel::Ending;
 use crate::block::{Block, chained, counting};
 use crate::carried::carried_in;
@@ -395,7 +397,7 @@ impl Ledger {
             self.count_clocks();
             self.gate.pass_milestone();
         }
-        if is_milestone(round) && self.gate.is_certified() {
+        if is_milestone(round) && self.gate.may_bar_members() {
             Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
         }
         if self.roster.is_untidy(round) {
@@ -452,12 +454,13 @@ impl Ledger {
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
         // Nor in those that clocks jumped over.
         let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
-        let roster = Arc::make_mut(&mut self.roster);
+        let (version, roster) = (self.version(), Arc::make_mut(&mut self.roster));
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
         self.succession.count(roster, self.head, evicted);
-        let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
+        let council =
+            self.succession.next(roster, &self.terms[1].council, (self.head, &self.chain), version);
         let is_new = !council.checks_like(&self.terms[1].council);
         // The anchors of a recovery's own terms differ too, even if the same seats sit on.
         if is_new || self.terms[1].anchor.recovered != self.recovered() {

@@ -18,7 +18,7 @@ use crate::change::{Application, Change, Recovery, Slot};
 use crate::parcel::{Header, Item, Parcel, ParcelId, ParcelSet};
 use crate::roster::dismissed_from;
 use crate::types::codec::text_form;
-use crate::types::{Amendment, Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
+use crate::types::{Amendment, Branch, Contact, Date, Hash, Identity, PeerId, Revocation, Round};
 
 /// The slot of a recovery's parcel. No member ever has it.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
@@ -75,6 +75,17 @@ pub enum Rejected {
          check that clock and the owner's, and sign again"
     )]
     DatedAhead,
+    /// A ban would not void a certificate of this date.
+    #[error(
+        "the player has, or may have, a certificate that is dated after this ban, which would let it in; \
+         ban it with `murmuration world ban --data`, or sign again with --through-ms {}", .0.0
+    )]
+    CertifiedLater(Date),
+    /// The roster keeps its last voter.
+    #[error(
+        "that is the world's only voter, which cannot be banned; ban it once another has a seat"
+    )]
+    LastVoter,
 }
 
 /// A recovery and an application, in a parcel that the peer which both name has signed.

@@ -273,9 +273,13 @@ impl Coded for PublishError {
 impl Coded for CommandError {
     fn code(&self) -> ErrorCode {
         match self {
-            Self::Rejected(Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead) => {
-                ErrorCode::BadRequest
-            }
+            Self::Rejected(
+                Rejected::Forged
+                | Rejected::BadSettings(_)
+                | Rejected::DatedAhead
+                | Rejected::CertifiedLater(_)
+                | Rejected::LastVoter,
+            ) => ErrorCode::BadRequest,
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
             Self::Rejected(
                 Rejected::NotHolding | Rejected::PeerAhead(_) | Rejected::PeerBack(_),

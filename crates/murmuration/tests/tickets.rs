@@ -321,3 +321,16 @@ fn tickets_hand_on_whether_a_lone_lasting_contact_is_the_owners_or_only_the_host
         assert_eq!(file.to_text().contains("has_owners_list = true"), is_listed);
     }
 }
+
+#[test]
+fn a_host_renews_its_own_certificate_although_its_world_was_founded_without_any() {
+    let [dir] = dirs();
+    let world = host(&dir).unwrap().world.world;
+    let owner = OwnerKey::load(&WorldFile::owner_key_path(&dir.path().join(WORLD_FILE))).unwrap();
+    let old = owner.certify(&world, peer_id(dir.path()).unwrap(), PATIENCE);
+    let path = dir.path().join("certificate");
+    std::fs::write(&path, old.to_string()).unwrap();
+    host(&dir).unwrap();
+    let new: Certificate = std::fs::read_to_string(path).unwrap().trim().parse().unwrap();
+    assert!(new.validity.expires > old.validity.expires + MAX_CERTIFICATE_LIFE / 2);
+}

@@ -71,6 +71,11 @@ impl Roster {
         }
     }
 
+    /// The members that have been evicted or dismissed, and are still listed.
+    pub fn departing(&self) -> impl Iterator<Item = (Slot, &Member)> {
+        self.departing.iter().filter_map(|&(_, slot)| Some((slot, self.member(slot)?)))
+    }
+
     /// Whether a member has been accused or suspected since it last published.
     pub fn is_accused(&self, slot: Slot) -> bool {
         self.member(slot).is_some_and(|it| !it.accusers.0.is_empty() || it.suspected.is_some())

@@ -89,7 +89,11 @@ impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
         let status = match error {
             CommandError::Rejected(
-                Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead,
+                Rejected::Forged
+                | Rejected::BadSettings(_)
+                | Rejected::DatedAhead
+                | Rejected::CertifiedLater(_)
+                | Rejected::LastVoter,
             ) => StatusCode::BAD_REQUEST,
             CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
             CommandError::Rejected(_) => StatusCode::CONFLICT,

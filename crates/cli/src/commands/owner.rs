@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::value_parser;
 use murmuration::{
-    MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
+    Date, MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
 };
-use murmuration_cli::{Client, RollReport};
+use murmuration_cli::{Client, ClientError, Problem, RollReport};
 use serde_json::json;
 
 use super::{Output, Peer};
@@ -61,6 +61,10 @@ pub struct Revoke {
     #[arg(long)]
     print: bool,
 
+    /// Also void certificates that are dated up to then, in milliseconds since 1970; only --print needs this
+    #[arg(long, value_name = "DATE")]
+    through_ms: Option<u64>,
+
     #[command(flatten)]
     peer: Peer,
 }
@@ -107,11 +111,22 @@ impl Certify {
 impl Revoke {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (world, key) = self.owner.load()?;
-        let command = key.revoke(&world, self.player);
+        let sign = |through_ms| key.revoke_through(&world, self.player, Date(through_ms));
+        let command = sign(self.through_ms.unwrap_or_default());
         if self.print {
             return Ok(output.print(&json!({ "command": command.to_string() }), command)?);
         }
-        self.peer.client()?.enact(&command).await?;
+        let client = self.peer.client()?;
+        match client.enact(&command).await {
+            Err(ClientError::Api { problem: Problem { certified_ms: Some(date), .. }, .. }) => {
+                client.enact(&sign(date)).await?;
+                eprintln!(
+                    "A certificate was signed on a clock that was ahead. Only one that is dated after it, \
+                     {date} ms since 1970, lifts this ban."
+                );
+            }
+            outcome => outcome?,
+        }
         let text = "Banned. The player is off the roster in 32 rounds, and cut off within 128.";
         Ok(output.print(&json!({ "revoked": self.player.to_string() }), text)?)
     }

@@ -4,5 +4,6 @@ mod addresses;
 mod eclipse;
 pub(crate) mod membership;
 pub(crate) mod neighbourhood;
+pub(crate) mod next_council;
 pub(crate) mod roll_call;
 mod slow_relays;

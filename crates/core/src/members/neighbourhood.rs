@@ -175,8 +175,16 @@ impl Neighbourhood {
         // A path is as long whether or not the clock at its end is on time. While the window is full, none is.
         let timed = |link: &Link| link.alive && link.round_trip.is_some();
         let neighbours = net.neighbours.iter().map(|&id| &net[id]).filter(|link| timed(link));
+        // A seat needs a voter that has yet to be ready as little as it needs a follower.
+        let member = |peer| replica.ledger().roster.find(peer).map(|(_, it)| it);
+        let sits = member(cx.me).is_some_and(|me| me.is_candidate());
+        let joins =
+            |peer| sits && member(peer).is_some_and(|it| it.is_voter() && !it.is_candidate());
+        let joiners =
+            Vec::from_iter(net.neighbours.iter().map(|&id| net[id].peer).filter(|&it| joins(it)));
+        let is_needed = |link: &Link| !link.has_no_say && !joiners.contains(&link.peer);
         // A few links could all be liars, or as lost as this peer.
-        let has_say = |link: &Link| !link.has_no_say || heeds_followers;
+        let has_say = |link: &Link| is_needed(link) || heeds_followers;
         let witnesses =
             neighbours.clone().filter(|link| link.heartbeat.flags.on_time && has_say(link));
         let all = net.neighbours.iter().filter(|&&id| has_say(&net[id])).count();
@@ -184,7 +192,7 @@ impl Neighbourhood {
         // Followers are heeded until a hello is sealed. If they could hold the clock back, none would be.
         let own = replica.clock().offset();
         let offset =
-            |link: &Link| link.clock_offset.max(if link.has_no_say { own } else { i64::MIN });
+            |link: &Link| link.clock_offset.max(if is_needed(link) { i64::MIN } else { own });
         replica.steer_clock(net.now, witnesses.clone().map(offset).filter(|_| heard));
 
         // One-way delays: to a far neighbour, and to a typical source.

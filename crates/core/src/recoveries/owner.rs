@@ -6,7 +6,9 @@ use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::chain::recovery::Rejected;
 use crate::context::Context;
-use crate::types::{Cause, Date, Time};
+use crate::members::next_council::{self, is_able};
+use crate::timeouts;
+use crate::types::{Cause, Date, PeerId, Revocation, Time};
 
 const MAX_COMMANDS: usize = 64;
 /// How long the status tells of an application that was dated ahead.
@@ -15,8 +17,10 @@ const TELL_OF_DATE: Duration = Duration::from_secs(60);
 /// The owner's business that is under way at this peer.
 #[derive(Default)]
 pub(crate) struct OwnerTasks {
-    /// Published again now and then, until the ledger has them.
-    commands: Vec<Change>,
+    /// Published again now and then, until the ledger has them. Each is with the time at which it came.
+    commands: Vec<(Change, Time)>,
+    /// One of those is held back, since the council that it would bring could not vote.
+    is_waiting: bool,
     publish_at: Time,
     /// What this machine's wall clock says, if the driver has one.
     today: Option<Date>,
@@ -66,17 +70,22 @@ impl OwnerTasks {
         } else if self.today.is_some_and(|it| ledger.gate.is_far_past(it)) {
             ". Certificates expire by a date that is over a day ahead of this machine's; if this machine is right, \
              the owner can take that date back by changing any setting"
+        } else if ledger.roster.find(cx.me).is_some_and(|(slot, me)| {
+            ledger.gate.standing(cx.me, me.validity).is_err() && ledger.roster.is_last(slot)
+        }) {
+            ". It has no valid certificate, and stays only as the world's last voter; \
+             get one from the owner, and start it again"
         } else {
             ""
         }
     }
 
     /// Takes an authentic revocation or amendment to publish.
-    pub fn publish(&mut self, command: Change) -> Result<(), Rejected> {
+    pub fn publish(&mut self, now: Time, command: Change) -> Result<(), Rejected> {
         if self.commands.len() == MAX_COMMANDS {
             return Err(Rejected::NotLive);
         }
-        self.commands.push(command);
+        self.commands.push((command, now));
         self.publish_at = Time(0);
         Ok(())
     }
@@ -84,7 +93,7 @@ impl OwnerTasks {
     /// What to publish again until it is sealed: commands, and the date.
     pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         let net = &cx.net;
-        self.commands.retain(|command| match command {
+        self.commands.retain(|(command, _)| match command {
             Change::Revoke(revocation) => !ledger.gate.has_revoked(revocation),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
@@ -93,10 +102,64 @@ impl OwnerTasks {
             ledger.gate.wants_clock(cx.me, it)
                 && ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some()
         });
-        if (self.commands.is_empty() && clock.is_none()) || net.now < self.publish_at {
+        let commands = self.harmless(cx, ledger);
+        self.is_waiting = commands.len() < self.commands.len();
+        if (commands.is_empty() && clock.is_none()) || net.now < self.publish_at {
             return Vec::new();
         }
         self.publish_at = net.now + net.time_to_seal();
-        self.commands.iter().cloned().chain(clock.map(Change::Today)).collect()
+        commands.into_iter().chain(clock.map(Change::Today)).collect()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    /// The commands that together leave a council that can vote, and those that have waited their longest.
+    fn harmless(&self, Context { net, me, .. }: &Context, ledger: &Ledger) -> Vec<Change> {
+        // A follower has no link to some voters.
+        let can_vote =
+            |peer| peer == *me || net.find(peer).is_none_or(|id| is_able(net, ledger, &net[id]));
+        let has_seat = |peer| ledger.roster.find(peer).is_some_and(|(_, it)| it.is_candidate());
+        let mut taken = (Vec::new(), ledger.succession.settings());
+        let is_harmless = |(command, since): &&(Change, Time)| {
+            let mut with = taken.clone();
+            match command {
+                Change::Revoke(it) if has_seat(it.player) => with.0.push(it.player),
+                Change::Amend(it) => with.1 = it.settings.council(),
+                _ => {}
+            }
+            let going = || Vec::from_iter(next_council::leavers(net, ledger).chain(with.0.clone()));
+            let may_go = with == taken
+                || !ledger.roster.has_few_voters()
+                || net.now.since(*since) >= net.duration(timeouts::EVICT_BEFORE_COMMAND)
+                || next_council::has_quorum(ledger, (&going(), with.1), can_vote);
+            if may_go {
+                taken = with;
+            }
+            may_go
+        };
+        self.commands.iter().filter(is_harmless).map(|it| it.0.clone()).collect()
+    }
+
+    /// The date that a ban must have, to void every certificate that a player is known to have. One who is no member
+    /// may have any that the world has seen, so that counts if this machine's clock shows it to be dated ahead.
+    pub fn last_certified(&self, ledger: &Ledger, player: PeerId) -> Date {
+        let latest = ledger.gate.latest_certificate();
+        match ledger.roster.find(player) {
+            Some((_, member)) => member.validity.map(|it| it.issued),
+            None => self.today.filter(|&it| it < latest).map(|_| latest),
+        }
+        .unwrap_or_default()
+    }
+
+    /// Fails if a ban leaves its player in.
+    pub fn check_ban(&self, ledger: &Ledger, ban: &Revocation) -> Result<(), Rejected> {
+        let certified = self.last_certified(ledger, ban.player);
+        if certified > ban.issued && Some(certified) > ledger.gate.revoked_through(ban.player) {
+            return Err(Rejected::CertifiedLater(certified));
+        }
+        let is_last = ledger.roster.find(ban.player).is_some_and(|it| ledger.roster.is_last(it.0));
+        if is_last { Err(Rejected::LastVoter) } else { Ok(()) }
     }
 }

@@ -1,21 +1,23 @@
 //! Parcels that come too late. Their events are dropped, and reported as a gap unless their round has them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::Spread;
 use super::parcels::FORGERY_COST;
+use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, Parcel, ParcelId};
 use crate::context::Context;
 use crate::gossip::pool::MAX_PARCELS;
 use crate::io::output::{Output, Read};
 use crate::replica::Replica;
-use crate::store::record::Record;
+use crate::store::record::{NoteKind, Record};
 use crate::timeouts;
-use crate::types::{Gap, Hash, PeerId, Round, Ticket, Time};
+use crate::types::{Gap, Hash, LedgerVersion, PeerId, Round, Ticket, Time};
 
 /// A log is not trimmed while the head stands still, so further late events are counted until it moves.
 const LATE_REPORTS_PER_HEAD: u32 = 256;
@@ -25,6 +27,8 @@ const MAX_LATE: usize = 256;
 const MAX_WAITING: usize = 64;
 const MAX_SENDERS: usize = 256;
 const MAX_JUDGED: usize = 1024;
+/// How many former members are remembered: eight minutes' worth of the reference workload's.
+const MAX_DEPARTED: usize = 4096;
 /// What it costs a sender to have the log read.
 const READ_COST: Duration = Duration::from_millis(2);
 
@@ -32,8 +36,10 @@ const READ_COST: Duration = Duration::from_millis(2);
 pub(super) struct Late {
     /// Late events that have yet to be reported.
     count: u64,
+    /// How many of those a restart would find in the log.
+    noted: u64,
     next_report: Time,
-    /// How many reports it has logged since the head last moved.
+    /// How many reports and notes it has logged since the head last moved.
     reports: u32,
     stragglers: Stragglers,
 }
@@ -47,6 +53,8 @@ struct Stragglers {
     last_sender: Option<PeerId>,
     /// The hashes of those that were reported or found sealed, oldest first.
     judged: VecDeque<Hash>,
+    /// Who has held a slot in some rounds, and has since gone from the roster. The latest is last.
+    departed: VecDeque<(Slot, Range<Round>, PeerId)>,
 }
 
 impl Spread {
@@ -59,17 +67,41 @@ impl Spread {
     pub fn review_late(&mut self, cx: &mut Context, ledger: &Ledger) {
         self.read_for_stragglers(cx);
         let late = &mut self.late;
-        if late.count > 0 && cx.net.now >= late.next_report && late.reports < LATE_REPORTS_PER_HEAD
-        {
+        let has_room = late.reports < LATE_REPORTS_PER_HEAD;
+        if late.count > 0 && cx.net.now >= late.next_report && has_room {
             late.reports += 1;
             late.next_report = cx.net.now + cx.net.duration(timeouts::REPORT_LATE);
             self.report_late(cx, ledger);
+        } else if late.count > late.noted && ledger.version() >= LedgerVersion::V2 {
+            // A release that lacks that version could not read the note. Rounding up bounds their number.
+            late.noted = if has_room { late.count } else { late.count.next_power_of_two() };
+            late.reports += 1;
+            cx.append(NoteKind::Unreported(late.noted).into());
         }
+    }
+
+    /// What a checkpoint must carry on.
+    pub fn late_note(&self) -> Option<NoteKind> {
+        (self.late.noted > 0).then_some(NoteKind::Unreported(self.late.noted))
+    }
+
+    /// Takes back the count that the last run had not reported.
+    pub fn recover_late(&mut self, count: u64) {
+        (self.late.count, self.late.noted) = (count, count);
+    }
+
+    /// Remembers those whose last round is the head, so that their late parcels can still be checked.
+    pub fn note_departures(&mut self, ledger: &Ledger) {
+        let (departed, until) = (&mut self.late.stragglers.departed, ledger.head + 1);
+        let going = ledger.roster.departing().filter(|(_, it)| it.until == Some(until));
+        departed.extend(going.map(|(slot, it)| (slot, it.since..until, it.contact.id)));
+        departed.drain(..departed.len().saturating_sub(MAX_DEPARTED));
     }
 
     pub fn report_late(&mut self, cx: &mut Context, ledger: &Ledger) {
         if self.late.count > 0 {
             let count = std::mem::take(&mut self.late.count);
+            self.late.noted = 0;
             cx.net.counters.late_events += count;
             cx.append(Record::Gap(Gap::Late { after: ledger.position, count }));
         }
@@ -154,7 +186,8 @@ impl Spread {
         ticket: Ticket,
         records: Option<&[Record]>,
     ) {
-        let Stragglers { waiting, reading, judged, last_sender } = &mut self.late.stragglers;
+        let Stragglers { waiting, reading, judged, last_sender, departed } =
+            &mut self.late.stragglers;
         let (Some((_, round)), Some(from)) = (reading.take_if(|it| it.0 == ticket), *last_sender)
         else {
             return;
@@ -177,8 +210,10 @@ impl Spread {
             if judged.contains(&hash) || replica.window().was_reported(round, name) {
                 continue;
             }
-            // A publisher that has since gone from the roster is known only if it is the sender.
-            let author = ledger.roster.active(name.slot, round).map_or(from, |it| it.contact.id);
+            let former = || departed.iter().rfind(|it| it.0 == name.slot && it.1.contains(&round));
+            let author = ledger.roster.active(name.slot, round).map(|it| it.contact.id);
+            // A publisher that is no longer remembered is known only if it is the sender.
+            let author = author.or_else(|| former().map(|it| it.2)).unwrap_or(from);
             let is_first_hand = ledger.roster.find(from).is_some_and(|it| it.0 == name.slot);
             // With no block there is no anchor to check a signature by, but the link vouches for its sender.
             let late = match scope {

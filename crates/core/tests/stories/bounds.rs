@@ -84,9 +84,7 @@ fn keys_that_take_each_others_places_cannot_queue_reads_without_end() {
     }
 }
 
-/// A log is trimmed only at checkpoints, and a world that holds has none.
-#[test]
-fn late_parcels_cannot_fill_the_log_of_a_peer_that_holds() {
+fn holding_with_600_late_events() -> Village {
     let mut village = Village::of(2);
     let round = round_under_way(&mut village, HOST);
     village.run(20.0);
@@ -104,17 +102,33 @@ fn late_parcels_cannot_fill_the_log_of_a_peer_that_holds() {
     }
     let records = village.houses[HOST].disk.len() - before;
     assert!(records < 300, "{records} records while no round was sealed");
+    village
+}
 
+/// A log is trimmed only at checkpoints, and a world that holds has none.
+#[test]
+fn late_parcels_cannot_fill_the_log_of_a_peer_that_holds() {
+    let mut village = holding_with_600_late_events();
     village.start(BOB, HOST);
     village.settle();
     let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
     assert_eq!(village.houses[HOST].gaps.iter().map(late).sum::<u64>(), 600);
 }
 
-/// Reports are ten rounds apart, and the count between them is only in memory.
 #[test]
-#[should_panic(expected = "a late event was never reported")]
-fn known_issue_a_peer_that_stops_just_after_a_late_event_does_not_report_it() {
+fn a_peer_that_is_killed_in_such_a_hold_reports_no_fewer_late_events_than_it_has_had() {
+    let mut village = holding_with_600_late_events();
+    village.kill(HOST);
+    [HOST, BOB].into_iter().for_each(|index| village.start(index, HOST));
+    village.settle();
+    let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
+    let reported = village.houses[HOST].gaps.iter().map(late).sum::<u64>();
+    assert!((600..1200).contains(&reported), "{reported}");
+}
+
+/// Reports are ten rounds apart.
+#[test]
+fn a_peer_that_stops_just_after_a_late_event_reports_it_at_its_next_start() {
     let mut village = Village::of(2);
     let round = round_under_way(&mut village, HOST);
     village.run(20.0);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use murmuration_core::{Amendment, Date, OwnerCommand, Revocation};
+use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Rejected, Revocation};
 
-use crate::owner::{NEXT_YEAR_S, OWNER, certify, enact, members, set_clock, standing};
+use crate::owner::{NEXT_YEAR_S, OWNER, certified, certify, enact, members, set_clock, standing};
 use crate::updates::pass_a_checkpoint;
 use crate::village::{Village, identity};
 
@@ -86,4 +86,68 @@ fn a_break_takes_nothing_from_the_day_in_which_members_may_get_certificates() {
     village.run(60.0);
     assert!(standing(&mut village, 9).is_err(), "the date has followed");
     assert!(village.accepts(2, "with no certificate yet"));
+}
+
+#[test]
+fn a_ban_is_refused_until_it_covers_a_certificate_that_was_signed_on_a_clock_that_was_ahead() {
+    for (issued_s, is_away) in
+        [TODAY_S + 3600, NEXT_YEAR_S].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut village = certified(&[400 * DAY; 2]);
+        certify(&mut village, 2, issued_s, DAY);
+        village.add(0);
+        (0..3).for_each(|index| set_clock(&mut village, index, issued_s));
+        village.settle();
+        (0..3).for_each(|index| set_clock(&mut village, index, TODAY_S + 60));
+        if is_away {
+            village.with(2, Peer::leave);
+        }
+        // This takes back a date that has leapt.
+        require_certificates(&mut village, TODAY_S + 60);
+        village.run(20.0);
+
+        let [early, late] = [TODAY_S + 60, issued_s].map(|it| ban(&village, 2, it));
+        let refusal = Rejected::CertifiedLater(Date(issued_s * 1000));
+        assert_eq!(enact(&mut village, 0, &early), Err(refusal));
+        enact(&mut village, 0, &late).unwrap();
+        village.run(20.0);
+        assert_eq!(
+            (standing(&mut village, 2), members(&mut village, 0)),
+            (Err(Barred::Revoked), 2)
+        );
+        assert_eq!(enact(&mut village, 0, &early), Ok(()), "it is banned by now");
+        certify(&mut village, 9, TODAY_S, DAY);
+        assert_eq!(standing(&mut village, 9), Ok(()), "the ban has moved the date");
+    }
+}
+
+#[test]
+fn the_only_voter_cannot_be_banned() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    let command = ban(&village, 0, TODAY_S);
+    assert_eq!(enact(&mut village, 1, &command), Err(Rejected::LastVoter));
+}
+
+#[test]
+fn the_last_of_voters_that_expire_together_keeps_its_links_and_can_start_again() {
+    let mut village = Village::with_settings(4, |it| {
+        it.world.certified = true;
+        it.followers.insert(3);
+        (0..4).for_each(|index| {
+            certify(it, index, TODAY_S, if index < 3 { DAY / 1440 } else { DAY })
+        });
+    });
+    village.run(90.0);
+    let gate = village.with(3, |peer, _| peer.gate());
+    let may_link =
+        |index| gate.allows_link(identity(index).id(), Some(village.certificates[&index].validity));
+    let [last] = Vec::from_iter((0..3).filter(|&it| may_link(it).is_ok()))[..] else {
+        panic!("not one")
+    };
+    village.kill(last);
+    village.start(last, 3);
+    village.run(15.0);
+    assert!(
+        village.accepts(3, "on we go") && village.reason(last).contains("no valid certificate")
+    );
 }

@@ -133,6 +133,52 @@ fn an_event_is_reported_though_its_publisher_has_since_been_evicted() {
 }
 
 #[test]
+fn so_is_one_that_a_third_peer_relays_even_if_its_slot_has_been_given_to_another() {
+    for is_restarted in [false, true] {
+        let mut village = Village::of(3);
+        let parcel = intercept(&mut village, BOB, "late");
+        village.cut_power(BOB);
+        village.run(40.0);
+        village.add(HOST);
+        if is_restarted {
+            village.kill(HOST);
+            village.start(HOST, CAT);
+        }
+        village.settle();
+        tell(&mut village, CAT, HOST, &Frame::Ball(0, &parcel));
+        village.run(1.5);
+        assert_eq!(late_events(&village, HOST), 1);
+    }
+}
+
+/// Nothing is left by which to tell it from a forgery.
+#[test]
+#[should_panic(expected = "it is not reported")]
+fn known_issue_an_event_that_is_relayed_after_its_round_has_left_the_log_gets_no_gap() {
+    let mut village = Village::of(3);
+    let parcel = intercept(&mut village, BOB, "late");
+    village.kill(BOB);
+    village.start(BOB, HOST);
+    village.outlive_retention(HOST);
+    tell(&mut village, CAT, HOST, &Frame::Ball(0, &parcel));
+    village.run(1.5);
+    assert!(late_events(&village, HOST) == 1, "it is not reported");
+}
+
+/// Nor is anything left by which to tell it from one that is late.
+#[test]
+#[should_panic(expected = "a false gap")]
+fn known_issue_a_publishers_copy_of_an_event_whose_round_has_left_the_log_gets_a_gap() {
+    let mut village = Village::of(3);
+    let parcel = intercept(&mut village, BOB, "in time");
+    [HOST, CAT].into_iter().for_each(|to| tell(&mut village, BOB, to, &Frame::Ball(0, &parcel)));
+    village.outlive_retention(HOST);
+    tell(&mut village, BOB, HOST, &Frame::Ball(0, &parcel));
+    village.run(1.5);
+    assert!(late_events(&village, HOST) == 0, "a false gap");
+}
+
+#[test]
 fn an_event_is_reported_though_the_owner_has_since_recovered_the_world() {
     let mut village = Village::of(4);
     let parcel = intercept(&mut village, BOB, "late");

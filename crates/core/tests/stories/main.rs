@@ -40,6 +40,7 @@ mod late;
 mod leaving;
 mod liars;
 mod lying_hubs;
+mod next_councils;
 mod objections;
 mod old_copies;
 mod old_councils;

@@ -41,7 +41,18 @@ impl OwnerKey {
 
     /// Bans `player` and voids every certificate issued so far for it, once [`Node::enact`] is given this.
     pub fn revoke(&self, world: &World, player: PeerId) -> OwnerCommand {
-        OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
+        self.revoke_through(world, player, Date(0))
+    }
+
+    /// The same, and voids those that are dated up to `certified` too, as when they were signed on a clock that was
+    /// ahead. Only a certificate that is dated later lifts the ban.
+    pub fn revoke_through(&self, world: &World, player: PeerId, certified: Date) -> OwnerCommand {
+        OwnerCommand::Revoke(Revocation::sign(
+            world,
+            &self.identity(),
+            player,
+            today().max(certified),
+        ))
     }
 
     /// Recovers `world` at the peer that called the `roll`, once its [`Node::enact`] is given this.
@@ -100,7 +111,8 @@ pub(crate) fn today() -> Date {
 impl Node {
     /// Bans a key from the world, until the owner certifies it anew.
     pub fn ban(&self, owner: &OwnerKey, player: PeerId) -> Pending<Result<(), CommandError>> {
-        self.enact(owner.revoke(self.world(), player))
+        let certified = lock(&self.state.peer).last_certified(player);
+        self.enact(owner.revoke_through(self.world(), player, certified))
     }
 
     /// What shows other players' games this player's account, if its certificate names one.
@@ -187,8 +199,8 @@ impl OwnerTasks {
                 (OwnerTask::Enact(command, reply), _) => self.enact(peer, now, command, reply),
             }
         }
-        for (.., reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
-            let _ = reply.send(Ok(()));
+        for (_, command, reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
+            let _ = reply.send(peer.check_effect(&command).map_err(Into::into));
         }
         self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);
     }
@@ -228,7 +240,9 @@ impl Standing {
             self.founding.get_or_init(|| founding);
         }
         let (gate, before) = (peer.gate(), self.barred);
-        self.barred = before.or(gate.standing(self.me.0, self.me.1).err());
+        // Of voters that expire together, the roster keeps the last.
+        let is_final = |why: &Barred| *why == Barred::Revoked || peer.is_dismissed();
+        self.barred = before.or(gate.standing(self.me.0, self.me.1).err().filter(is_final));
         *lock(&self.gate) = gate;
         self.barred != before
     }

@@ -248,12 +248,11 @@ impl Options {
 /// be taken offline later.
 fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
     let key = WorldFile::owner_key_path(&world_path(data_dir));
-    if !world.certified || !is_present(&key)? {
-        return Ok(());
-    }
-    let has_one =
-        read_certificate(data_dir)?.is_some_and(|it| it.validity.expires > today() + RENEW_BEFORE);
-    if !has_one {
+    // A world that has come to need certificates since its founding had its host get one for that.
+    let is_due = is_present(&key)?
+        && read_certificate(data_dir)?
+            .map_or(world.certified, |it| it.validity.expires <= today() + RENEW_BEFORE);
+    if is_due {
         let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
     }

@@ -63,6 +63,10 @@ impl Membership {
         self.has_been_live |= phase == Phase::Live;
     }
 
+    pub fn note_waiting_command(&mut self, is_waiting: bool) {
+        self.has_command_waiting = is_waiting;
+    }
+
     /// This peer delivers a round in which it had a seat.
     pub fn note_seat(&mut self, round: Round) {
         self.last_seated = Some(round);

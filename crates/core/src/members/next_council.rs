@@ -1,0 +1,49 @@
+//! Whether the council that a change would bring can vote.
+//!
+//! A silent seat still counts, so a leave, a ban or a change of the settings could hand a running world to a council
+//! with no quorum. Whoever is about to publish one asks here first, and has the unable evicted while the answer is no.
+
+use crate::chain::ledger::{Foreseen, Ledger};
+use crate::net::Net;
+use crate::net::link::Link;
+use crate::params::{QUIET_BATCH, WINDOW};
+use crate::timeouts;
+use crate::types::{CouncilSettings, PeerId};
+
+/// Whether a link's head is further behind than a quiet batch and the age of a heartbeat explain.
+pub(crate) fn lags(ledger: &Ledger, link: &Link) -> bool {
+    ledger.head.since(link.heartbeat.head) > QUIET_BATCH + WINDOW / 4
+}
+
+/// Whether a peer is heard, keeps up, and says that it has its vote key and a log that syncs.
+pub(crate) fn is_able(net: &Net, ledger: &Ledger, link: &Link) -> bool {
+    link.silence(net.now) < net.duration(timeouts::HEAR_EVERYONE)
+        && link.heartbeat.flags.serving
+        && !lags(ledger, link)
+}
+
+/// The members that have a seat to give up, and say that they are leaving.
+pub(crate) fn leavers<'a>(net: &'a Net, ledger: &'a Ledger) -> impl Iterator<Item = PeerId> {
+    let leaves = |link: &Link| link.heartbeat.flags.leaving && is_able(net, ledger, link);
+    let candidates = ledger.roster.candidates().map(|(_, it)| it.contact.id);
+    candidates.filter(move |&it| net.find(it).is_some_and(|id| leaves(&net[id])))
+}
+
+/// Whether those that `can_vote` would be a quorum, if these members were `going` and the world had these `settings`.
+pub(crate) fn has_quorum(
+    ledger: &Ledger,
+    (going, settings): (&[PeerId], CouncilSettings),
+    can_vote: impl Fn(PeerId) -> bool,
+) -> bool {
+    let candidates = ledger.roster.candidates().map(|(_, it)| it.contact.id);
+    let unable = candidates.filter(|&it| !going.contains(&it) && !can_vote(it)).count();
+    ledger.councils_after(going, settings).iter().all(|Foreseen { council, is_by_unknown_lot }| {
+        let seats = council.slots().iter().filter_map(|&slot| ledger.roster.member(slot));
+        let ready = seats.filter(|it| it.is_candidate()).map(|it| it.contact.id);
+        let able = match is_by_unknown_lot {
+            true => council.len().saturating_sub(unable),
+            false => ready.filter(|&it| !going.contains(&it) && can_vote(it)).count(),
+        };
+        able >= council.thresholds().quorum()
+    })
+}

@@ -1,0 +1,158 @@
+//! No leave, join, ban or change of the settings hands a running world to a council that cannot vote.
+
+use murmuration_core::{Amendment, Date, OwnerCommand, Peer, Phase, Revocation};
+
+use crate::owner::{OWNER, enact, members};
+use crate::steps::{HOST, status};
+use crate::village::{Village, identity};
+
+const NOW: Date = Date(1_000_000);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    StalledDisk,
+    DeadDownlink,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Leave,
+    Suspend,
+    Join,
+    Ban,
+    BearMoreLiars,
+}
+
+fn disable(village: &mut Village, index: usize, fault: Fault) {
+    match fault {
+        Fault::Crash => village.cut_power(index),
+        Fault::StalledDisk => village.houses[index].is_frozen = true,
+        Fault::DeadDownlink => village.cut.extend((0..20).map(|from| (from, index))),
+    }
+}
+
+/// Has a peer publish for so many seconds, and says whether each event was accepted.
+fn plays(village: &mut Village, index: usize, seconds: u64) -> bool {
+    let start = village.now;
+    while village.now.since(start).as_secs() < seconds {
+        if !village.accepts(index, "a move") {
+            return false;
+        }
+        village.run(0.3);
+    }
+    true
+}
+
+/// Disables as many seats as the world can spare, and takes the step before they are evicted.
+fn assert_goes_on(step: Step) {
+    let mut stuck = Vec::new();
+    for (size, liars_percent) in [(3, 10), (3, 25), (5, 10), (9, 10)] {
+        for fault in [Fault::Crash, Fault::StalledDisk, Fault::DeadDownlink] {
+            let mut village =
+                Village::with_settings(size, |it| it.world.council.liars_percent = liars_percent);
+            village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+            let quorum = status(&mut village, HOST).council.quorum;
+            (quorum..size).for_each(|index| disable(&mut village, index, fault));
+            assert!(plays(&mut village, HOST, 4), "{fault:?} alone does no harm");
+            let (world, owner) = (village.world.clone(), identity(OWNER));
+            let mut settings = village.with(HOST, |peer, _| peer.settings());
+            (settings.revision, settings.liars_percent) = (1, 20);
+            let mut command = None;
+            match step {
+                Step::Leave => village.with(1, Peer::leave),
+                Step::Suspend => village.with(1, Peer::suspend),
+                Step::Join => _ = village.add(HOST),
+                Step::Ban => {
+                    let ban = Revocation::sign(&world, &owner, identity(1).id(), NOW);
+                    command = Some(OwnerCommand::Revoke(ban));
+                }
+                Step::BearMoreLiars => {
+                    command =
+                        Some(OwnerCommand::Amend(Amendment::sign(&world, &owner, settings, NOW)))
+                }
+            }
+            command.iter().for_each(|it| enact(&mut village, HOST, it).unwrap());
+            let goes_on = plays(&mut village, HOST, 28);
+            let is_done = match step {
+                Step::Leave | Step::Suspend | Step::Ban => {
+                    village.with(HOST, |peer, _| peer.slot_of(identity(1).id()).is_none())
+                }
+                Step::Join => village.phase(size) == Phase::Live,
+                Step::BearMoreLiars => village.with(HOST, |peer, _| peer.settings().revision == 1),
+            };
+            if !goes_on || !is_done {
+                stuck.push((size, liars_percent, fault, goes_on));
+            }
+        }
+    }
+    assert!(stuck.is_empty(), "sizes, liars, faults and whether the world went on: {stuck:?}");
+}
+
+#[test]
+fn a_leave_waits_for_a_council_that_can_vote() {
+    assert_goes_on(Step::Leave);
+    assert_goes_on(Step::Suspend);
+}
+
+#[test]
+fn a_ban_waits_for_a_council_that_can_vote() {
+    assert_goes_on(Step::Ban);
+}
+
+#[test]
+fn a_change_of_the_settings_waits_for_a_council_that_can_vote() {
+    assert_goes_on(Step::BearMoreLiars);
+}
+
+#[test]
+fn a_newcomer_with_no_seat_does_not_raise_the_quorum() {
+    assert_goes_on(Step::Join);
+}
+
+#[test]
+fn leavers_count_the_seats_of_a_drawn_council_and_not_all_voters() {
+    let mut village = Village::with_settings(12, |it| {
+        (it.world.council.seats, it.world.council.liars_percent) = (8, 0);
+    });
+    village.run(15.0);
+    let seats = Vec::from_iter((0..12).filter(|&it| status(&mut village, it).council.seated));
+    seats[5..8].iter().for_each(|&index| village.cut_power(index));
+    assert!(plays(&mut village, seats[0], 2));
+    seats[3..5].iter().for_each(|&index| village.with(index, Peer::leave));
+    assert!(plays(&mut village, seats[0], 20), "{}", village.reason(seats[0]));
+    assert!(seats[3..5].iter().all(|&index| village.houses[index].left));
+}
+
+#[test]
+fn leavers_do_not_hand_over_to_a_seat_that_has_lost_its_vote_key() {
+    for step in 0..24 {
+        let mut village = Village::of(3);
+        village.run(0.37 * f64::from(step));
+        village.kill(2);
+        village.rekeyed.insert(2);
+        village.start(2, HOST);
+        village.run(0.5 * f64::from(step % 4));
+        (0..2).for_each(|index| village.with(index, Peer::leave));
+        village.run(40.0);
+        for index in 0..2 {
+            assert!(village.houses[index].left, "step {step}: {}", village.reason(index));
+            village.start(index, 2);
+        }
+        village.run(30.0);
+        assert!(village.accepts(2, "on we go"), "step {step}: {}", village.reason(2));
+    }
+}
+
+#[test]
+fn a_newcomer_that_hears_nothing_does_not_hold_the_founders_clock_back() {
+    let mut village = Village::of(1);
+    village.houses[HOST].expired = Some(Vec::new());
+    let guest = village.add(HOST);
+    while members(&mut village, HOST) < 2 {
+        village.run(0.05);
+    }
+    village.run(1.5);
+    disable(&mut village, guest, Fault::DeadDownlink);
+    assert!(plays(&mut village, HOST, 25), "{}", village.reason(HOST));
+}
