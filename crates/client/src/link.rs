@@ -122,6 +122,7 @@ mod tests {
             issued,
             gateways,
             has_owners_list: false,
+            list_revision: 0,
         }
         .to_string()
     }

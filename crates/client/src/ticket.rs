@@ -50,12 +50,17 @@ pub struct Layout {
     /// The lasting contacts are the owner's list, and not only a host that has named itself.
     #[serde(skip)]
     pub has_owners_list: bool,
+    /// The last revision of the settings that the list is known to be no older than.
+    #[serde(skip)]
+    pub list_revision: u32,
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = pack(&(self, self.mark, self.issued, &self.gateways));
-        bytes.extend(self.has_owners_list.then_some(1));
+        if self.has_owners_list || self.list_revision > 0 {
+            bytes.extend(pack(&(self.has_owners_list, self.list_revision)));
+        }
         f.write_str(&to_text(PREFIX, bytes))
     }
 }
@@ -70,8 +75,8 @@ impl FromStr for Layout {
         let (mark, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (issued, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (gateways, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let has_owners_list = postcard::from_bytes(rest).unwrap_or_default();
-        Ok(Self { mark, issued, gateways, has_owners_list, ..layout })
+        let (has_owners_list, list_revision) = postcard::from_bytes(rest).unwrap_or_default();
+        Ok(Self { mark, issued, gateways, has_owners_list, list_revision, ..layout })
     }
 }
 

@@ -334,3 +334,45 @@ fn a_host_renews_its_own_certificate_although_its_world_was_founded_without_any(
     let new: Certificate = std::fs::read_to_string(path).unwrap().trim().parse().unwrap();
     assert!(new.validity.expires > old.validity.expires + MAX_CERTIFICATE_LIFE / 2);
 }
+
+#[test]
+fn the_first_ticket_does_not_undo_the_lasting_contacts_that_were_sealed_since() {
+    let dirs = dirs::<2>();
+    let ann = seated(host(&dirs[0]));
+    let first = ann.ticket();
+    let bob = seated(join(&first, &dirs[1]));
+    let owner =
+        OwnerKey::load(&WorldFile::owner_key_path(&dirs[0].path().join(WORLD_FILE))).unwrap();
+    let seal = |list: Vec<NamedContact>| {
+        let change = SettingsChange { lasting_contacts: Some(list.clone()), ..Default::default() };
+        until(|| answer(ann.change_settings(&owner, change.clone())).ok());
+        until(|| (ann.ticket().world.lasting_contacts == list).then_some(list.clone()))
+    };
+    let sealed = seal(vec![bob.status().contact.into()]);
+    until(|| {
+        (Options::resume(dirs[1].path()).ok()?.world.lasting_contacts == sealed).then_some(())
+    });
+    answer(bob.leave()).unwrap();
+    assert_eq!(join(&first, &dirs[1]).unwrap().world.lasting_contacts, sealed);
+    let later = seal(vec![ann.status().contact.into()]);
+    assert_eq!(join(&ann.ticket(), &dirs[1]).unwrap().world.lasting_contacts, later);
+}
+
+#[test]
+fn a_guest_that_has_lost_its_log_comes_back_with_its_first_ticket_after_the_host_has_gone() {
+    let dirs = dirs::<4>();
+    let ann = seated(host(&dirs[0]));
+    let first = ann.ticket();
+    let [bob, cat, dan] = [1, 2, 3].map(|index| seated(join(&first, &dirs[index])));
+    answer(ann.leave()).unwrap();
+    let has_noted =
+        |note: String| [&cat, &dan].iter().all(|it| note.contains(&it.id().to_string()));
+    until(|| {
+        std::fs::read_to_string(dirs[1].path().join("way-back")).is_ok_and(has_noted).then_some(())
+    });
+    answer(bob.leave()).unwrap();
+    std::fs::remove_dir_all(dirs[1].path().join("log")).unwrap();
+    // Nobody can call it at its old address.
+    let _taken = std::net::UdpSocket::bind(bob.local_addr());
+    seated(join(&first, &dirs[1]));
+}

@@ -33,7 +33,7 @@ pub struct Args {
 impl Args {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let file = self.lasting_contacts_of.as_deref().map(WorldFile::load).transpose()?;
-        let roots = NewRoots {
+        let mut roots = NewRoots {
             trust: self.trust,
             mark: None,
             expired: false,
@@ -47,8 +47,9 @@ impl Args {
                 own.world.world.id() == ticket.world.world.id(),
                 "the ticket is for another world; ask for one from this peer's world"
             );
+            roots = ticket.roots();
+            roots.lasting_contacts.take_if(|_| ticket.has_older_list_than(&own.world));
         }
-        let roots = self.ticket.map_or(roots, |ticket| ticket.roots());
         client.set_roots(&roots).await?;
         let text = "The peer has taken them. `murmuration status` says how it gets on.";
         Ok(output.print(&json!({}), text)?)

@@ -79,6 +79,12 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
         let expired = postcard::from_bytes::<(&str, &[u8], bool)>(rest).is_ok_and(|it| it.2);
         is_current.then_some((roots, expired))
     };
+    // The same ticket has got it in before, and it has noted other members since.
+    let has_served = std::fs::read(&path).is_ok_and(|bytes| {
+        let roots = postcard::to_stdvec(&(options.trust, options.mark, &options.join));
+        roots.is_ok_and(|it| bytes.starts_with(&it))
+    }) && kept().is_none()
+        && options.trust.is_some();
     // Only a host that is known to have founded its world looks for it.
     let founds = options.found && (options.world.founding.is_none() || options.world.is_guests());
     if options.join.is_empty() && options.trust.is_none() && (has_log || !founds) {
@@ -92,8 +98,9 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
     let given =
         ((options.trust, options.mark, &options.join), (&world, &way_back, options.expired));
     let given = postcard::to_stdvec(&given).expect("plain data always encodes");
-    let noted = take(options);
+    let noted = take(options, has_served);
     if !options.join.is_empty()
+        && !has_served
         && let Err(error) = write_whole(&path, &given, true)
     {
         tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
@@ -101,12 +108,21 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
     noted
 }
 
-/// Gives a peer that has lost its log what an earlier run kept, unless its player has said where to start.
-/// Returns the checkpoint in either case.
-fn take(options: &mut Options) -> Option<CheckpointId> {
+/// Gives a peer that has lost its log what an earlier run kept, as far as that takes nothing from the roots that its
+/// player has given. Those may be the very ones that `have_served` it before. Returns the checkpoint in any case.
+fn take(options: &mut Options, have_served: bool) -> Option<CheckpointId> {
     let Note { checkpoint, date, mark, contacts } = Note::read(options)?;
-    if options.mark.is_none() && options.trust.is_none() {
+    // A new ticket may have an earlier mark, if a recovery has given up the noted one.
+    let is_later = have_served && mark.map(|it| it.round) > options.mark.map(|it| it.round);
+    if is_later || (options.mark.is_none() && options.trust.is_none()) {
         (options.mark, options.expired) = (mark, is_expired(date));
+    }
+    // Bare contacts are believed by their majority, which members that have gone would spoil.
+    if !options.join.is_empty()
+        && (options.trust.is_some() || !options.world.lasting_contacts.is_empty())
+    {
+        let is_new = |it: &&NamedContact| options.join.iter().all(|given| given.id() != it.id());
+        options.join.extend(Vec::from_iter(contacts.iter().filter(is_new).cloned()));
     }
     // A guest that is told to found is refused, since it never was the founder.
     if !(options.found && options.world.is_guests())

@@ -137,7 +137,8 @@ impl Node {
             loop {
                 tokio::time::sleep(LOOK_EVERY).await;
                 let is_live = state.phase.borrow().0 == Phase::Live;
-                let sealed = lock(&state.peer).settings().lasting_contacts;
+                let Settings { lasting_contacts: sealed, revision, .. } =
+                    lock(&state.peer).settings();
                 let Some(texts) = sealed.filter(|it| is_live && seen.as_ref() != Some(it)) else {
                     continue;
                 };
@@ -145,16 +146,16 @@ impl Node {
                 roots.send_modify(|it| it.lasting_contacts = Some(list.clone()));
                 lock(&state.peer).expect_lasting_contacts();
                 let file = state.world_file.clone();
-                _ = spawn_blocking(move || keep(&file, list)).await;
+                _ = spawn_blocking(move || keep(&file, list, revision)).await;
             }
         });
     }
 }
 
-fn keep(file: &WorldFile, list: Vec<NamedContact>) {
+fn keep(file: &WorldFile, list: Vec<NamedContact>, revision: u32) {
     if let Place::File(path) = &*lock(&file.home)
         && let Some(saved) = WorldFile::load(path).ok().filter(|it| it == file)
-        && let Err(error) = saved.keep_list(path, &list, !list.is_empty())
+        && let Err(error) = saved.keep_list(path, &list, (!list.is_empty(), revision))
     {
         tracing::warn!(%error, "the world has new lasting contacts; get its new file before the next start");
     }

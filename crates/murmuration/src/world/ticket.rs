@@ -71,6 +71,7 @@ impl fmt::Display for Ticket {
             issued: self.issued,
             gateways: self.gateways.clone(),
             has_owners_list: self.world.has_owners_list,
+            list_revision: self.world.list_revision,
         };
         layout.fmt(f)
     }
@@ -97,9 +98,15 @@ impl Ticket {
         let mut file = WorldFile::new(world, invite);
         (file.founder, file.lasting_contacts) = (Some(file.world.owner), named(lasting_contacts)?);
         (file.founding, file.has_owners_list) = (founding, layout.has_owners_list);
+        file.list_revision = layout.list_revision;
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
         Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued, gateways })
+    }
+
+    /// Whether the owner has sealed the lasting contacts in `file` since this ticket got its own.
+    pub fn has_older_list_than(&self, file: &WorldFile) -> bool {
+        self.world.list_revision < file.list_revision
     }
 
     /// What to give a peer of this world that is running already, with [`Node::set_roots`].
@@ -148,7 +155,12 @@ impl Node {
         let mut world = self.state.world_file.clone();
         world.founding = lock(&self.state.peer).founding();
         world.lasting_contacts = self.roots.borrow().lasting_contacts.clone().unwrap_or_default();
-        let is_sealed = self.settings().lasting_contacts.is_some_and(|it| !it.is_empty());
+        let settings = self.settings();
+        let listed = Vec::from_iter(world.lasting_contacts.iter().map(ToString::to_string));
+        if settings.lasting_contacts == Some(listed) {
+            world.list_revision = settings.revision;
+        }
+        let is_sealed = settings.lasting_contacts.is_some_and(|it| !it.is_empty());
         let lists_others = world.lasting_contacts.iter().any(|it| Some(it.id()) != world.founder);
         world.has_owners_list |= is_sealed || (lists_others && !world.is_guests());
         if world.lasting_contacts.is_empty() && world.founder == Some(self.id()) {
@@ -217,8 +229,12 @@ impl Options {
         let saved = WorldFile::load(&path)?;
         if !saved.agrees_with(world) {
             return Err(StartError::OtherWorld(data_dir));
-        } else if saved.is_guests() {
-            saved.keep_list(&path, &world.lasting_contacts, world.has_owners_list)?;
+        } else if saved.is_guests() && !ticket.has_older_list_than(&saved) {
+            saved.keep_list(
+                &path,
+                &world.lasting_contacts,
+                (world.has_owners_list, world.list_revision),
+            )?;
         }
         let (join, trust, mark) = (ticket.contacts.clone(), ticket.checkpoint, ticket.mark);
         let mut options = Self { join, trust, mark, found: false, ..Self::resume(data_dir)? };

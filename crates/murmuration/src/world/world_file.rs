@@ -29,6 +29,8 @@ pub struct WorldFile {
     pub lasting_contacts: Vec<NamedContact>,
     /// In a guest's file: those are the owner's list, and not only a host that has named itself.
     pub(crate) has_owners_list: bool,
+    /// In a guest's file: the last revision of the settings that the list is known to be no older than.
+    pub(crate) list_revision: u32,
     pub(crate) invite: [u8; 32],
     pub(crate) founder: Option<PeerId>,
     /// It is unknown in a copy from before the founding.
@@ -68,13 +70,25 @@ struct Founder {
     /// It stands here because earlier releases refuse an unknown key anywhere else.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_owners_list: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    list_revision: Option<u32>,
 }
 
 impl WorldFile {
     pub(crate) fn new(world: World, invite: [u8; 32]) -> Self {
         let home = Home::new(Place::Memory(Vec::new()).into());
-        let (lasting_contacts, has_owners_list, founder, founding) = Default::default();
-        Self { world, lasting_contacts, has_owners_list, invite, founder, founding, home }
+        let (lasting_contacts, has_owners_list, list_revision, founder, founding) =
+            Default::default();
+        Self {
+            world,
+            lasting_contacts,
+            has_owners_list,
+            list_revision,
+            invite,
+            founder,
+            founding,
+            home,
+        }
     }
 
     fn at(self, place: Place) -> Self {
@@ -151,12 +165,15 @@ impl WorldFile {
         &self,
         path: &Path,
         list: &[NamedContact],
-        is_owners: bool,
+        (is_owners, revision): (bool, u32),
     ) -> Result<(), FileError> {
         let is_owners = is_owners && self.is_guests();
-        if self.lasting_contacts != list || (is_owners && !self.has_owners_list) {
+        let revision = if self.is_guests() { revision } else { self.list_revision };
+        let differs = self.lasting_contacts != list || (is_owners && !self.has_owners_list);
+        if differs || revision != self.list_revision {
             Self::edit(path, |it| {
-                (it.lasting_contacts, it.has_owners_list) = (list.to_vec(), is_owners)
+                (it.lasting_contacts, it.has_owners_list) = (list.to_vec(), is_owners);
+                it.list_revision = revision;
             })?;
         }
         Ok(())
@@ -189,8 +206,13 @@ impl WorldFile {
         let (invite, owner) = (hex::encode(self.invite), self.world.owner.to_string());
         let founding = self.founding.map(|founding| hex::encode(founding.0));
         let has_owners_list = self.has_owners_list;
-        let founder =
-            self.founder.map(|id| Founder { id: id.to_string(), founding, has_owners_list });
+        let list_revision = Some(self.list_revision).filter(|&it| it > 0);
+        let founder = self.founder.map(|id| Founder {
+            id: id.to_string(),
+            founding,
+            has_owners_list,
+            list_revision,
+        });
         let lasting_contacts = self.lasting_contacts.iter().map(ToString::to_string).collect();
         let layout =
             Layout { format: FORMAT, invite, owner, lasting_contacts, voters, settings, founder };
@@ -247,11 +269,12 @@ impl WorldFile {
         let founding = founder.as_ref().and_then(|it| it.founding.as_ref());
         let founding = founding.map(hex::FromHex::from_hex).transpose().ok()?.map(Founding);
         let has_owners_list = founder.as_ref().is_some_and(|it| it.has_owners_list);
+        let list_revision = founder.as_ref().and_then(|it| it.list_revision).unwrap_or(0);
         let founder = founder.map(|it| it.id.parse()).transpose().ok()?;
         let voters = voters.iter().map(|it| it.parse().ok()).collect::<Option<_>>()?;
         let world = World { voters, ..settings.try_into().ok()? };
         Some((
-            Self { founder, founding, has_owners_list, ..Self::new(world, invite) },
+            Self { founder, founding, has_owners_list, list_revision, ..Self::new(world, invite) },
             lasting_contacts,
         ))
     }
