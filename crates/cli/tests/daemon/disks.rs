@@ -533,14 +533,15 @@ fn a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy() {
         let world = World::new();
         let mut a = world.found("a");
         a.process.signal("STOP");
-        world.shell("cp -a a/log older && cp -a a/vote-key . && ln a/stamp stamp");
+        world.shell("cp -a a/log older && cp -a a/vote-key a/stamp . && ln a/stamp same");
         a.process.signal("CONT");
         let b = has_company.then(|| world.join("b", &a));
         crate::owner::accepted(&a, b"accepted");
         a.process.signal("TERM");
         a.process.wait();
         drop(b);
-        world.shell("rm -r a/log && mv older a/log && mv vote-key a && ln -f stamp a/stamp");
+        world.shell("rm -r a/log && mv older a/log && mv vote-key a");
+        world.shell("cat stamp > same && rm a/stamp && ln same a/stamp");
         assert_eq!(world.start("a", "").status()["is_copy"], true);
     }
 }

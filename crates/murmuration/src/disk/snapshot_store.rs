@@ -399,6 +399,18 @@ mod tests {
     }
 
     #[test]
+    fn a_store_that_is_closed_leaves_the_directory_to_the_next_run() {
+        let dir = tempfile::tempdir().unwrap();
+        put(&SnapshotStore::open(dir.path().into(), &[]).unwrap(), 1);
+        let store = SnapshotStore::open(dir.path().into(), &[]).unwrap();
+        store.close();
+        let late = Snapshot { position: Position(2), bytes: "late".into() };
+        store.put(Manifest::of(&late).unwrap(), &late.bytes, &[]).unwrap_err();
+        store.sweep();
+        assert!(store.path(Position(1)).exists() && !store.path(Position(2)).exists());
+    }
+
+    #[test]
     fn no_damage_to_a_file_yields_a_wrong_snapshot() {
         let dir = tempfile::tempdir().unwrap();
         let store = SnapshotStore::open(dir.path().into(), &[]).unwrap();

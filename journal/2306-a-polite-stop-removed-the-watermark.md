@@ -1,0 +1,13 @@
+# After a polite stop, a rollback went unnoticed
+
+**Found by** an independent model that tested small worlds, on real daemons.
+
+**How it showed.** A file system went back to when its peer was the only seat, with no reboot. A second event got position 2.
+
+**Cause.** A leave removed the watermark, since the vote key was erased. But the rollback brings that key back. Root's first run removed it too, so that a service could take the folder over.
+
+**Fix.** The file stays. Where root used to remove it, it is renamed and made readable by all. Under that name it can show a log to be old, and never vouches for one, since a later run by another user cannot move it.
+
+**Cost.** One page of memory stays in use for each key until a reboot.
+
+**Test.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy`.
