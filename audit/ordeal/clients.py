@@ -371,13 +371,18 @@ class Clients:
     async def consume(self, peer):
         """A consumer with no storage but a named cursor."""
         dice, path = self.dice("cursor", peer.name), "/v1/cursors/ordeal"
+        creation = {}  # Only a commit that names its generation creates a cursor that was deleted.
 
         async def ask(method, place=None):
             parts = {**dict(zip(("position", "history", "checksum"), place or ())), "place": self.opaque(place)}
-            body = json.dumps(parts).encode() if place else b""
+            body = json.dumps(parts | creation).encode() if place else b""
             began, reply = self.now(), await peer.api.request(method, path, body)
             row = dict(t0=began, peer=peer.name, method=method, status=reply.status, sent=place)
             self.write("cursor", **row, position=reply.json.get("position", 0))
+            if reply.status == 404:
+                creation["generation"] = reply.json["generation"]
+            elif reply.status == 200:
+                creation.clear()
             return reply
 
         while await peer.up.wait():

@@ -5,7 +5,7 @@ mod config_file;
 #[cfg(unix)]
 mod demo;
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -125,7 +125,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Program::command(), "murmuration", &mut script);
-            Ok(io::stdout().write_all(&script)?)
+            Ok(commands::write_out(&script).map(drop)?)
         }
     }
 }
@@ -138,11 +138,6 @@ async fn run(mut args: RunArgs, output: Output) -> anyhow::Result<()> {
 }
 
 fn fail(error: &anyhow::Error, json: bool) -> ExitCode {
-    // As in `murmuration tail | head`: the reader has all that it wants.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
-    {
-        return ExitCode::SUCCESS;
-    }
     // `eprintln!` would panic if standard error cannot be written.
     let _ = match commands::problem(error) {
         problem if json => writeln!(io::stderr(), "{}", serde_json::json!(problem)),

@@ -37,21 +37,38 @@ pub(super) struct Cursors {
 impl Cursors {
     /// A number that changes whenever the cursor is deleted or goes back. A name with no cursor has one too.
     pub fn generation(&self, name: &str) -> u32 {
-        let unlisted = if self.places.contains_key(name) { 0 } else { self.forgotten };
+        let unlisted = if self.places.contains_key(name) { 0 } else { self.latest() };
         self.generations.get(name).copied().unwrap_or(unlisted)
     }
 
-    /// Moves or creates a cursor, within its generation.
-    pub fn set(&mut self, name: &str, place: Bookmark) {
-        self.generations.insert(name.into(), self.generation(name));
+    fn latest(&self) -> u32 {
+        self.generations.values().copied().fold(self.forgotten, u32::max)
+    }
+
+    /// Whether a name has been neither deleted nor set back since it had this generation.
+    pub fn is_current(&self, name: &str, generation: u32) -> bool {
+        if self.places.contains_key(name) || self.is_deleted(name) {
+            return generation == self.generation(name);
+        }
+        // A later deletion would be listed, or else have taken `forgotten` past it.
+        (self.forgotten..=self.latest()).contains(&generation)
+    }
+
+    /// Whether it is one of the last names that were deleted, and has had no cursor since.
+    pub fn is_deleted(&self, name: &str) -> bool {
+        self.generations.contains_key(name) && !self.places.contains_key(name)
+    }
+
+    /// Moves or creates a cursor. A name that is new keeps the `generation` that its reader was given.
+    pub fn set(&mut self, name: &str, place: Bookmark, generation: u32) {
+        self.generations.entry(name.into()).or_insert(generation);
         self.places.insert(name.into(), place);
     }
 
     /// Removes a cursor, and gives its name a generation that no name has had.
     pub fn reset(&mut self, name: &str) {
-        let latest = self.generations.values().copied().fold(self.forgotten, u32::max);
         self.places.remove(name);
-        self.generations.insert(name.into(), latest + 1);
+        self.generations.insert(name.into(), self.latest() + 1);
         let deleted = self.generations.iter().filter(|(it, _)| !self.places.contains_key(*it));
         if deleted.clone().count() > MAX_CURSORS
             && let Some((oldest, &generation)) = deleted.min_by_key(|&(_, generation)| generation)
@@ -137,13 +154,14 @@ impl Turn {
 #[test]
 fn a_deleted_name_never_has_an_earlier_generation_again_and_few_are_kept() {
     let mut cursors = Cursors::default();
-    cursors.set("kept", Bookmark::default());
+    cursors.set("kept", Bookmark::default(), 0);
     cursors.reset("first");
     let deleted = cursors.generation("first");
     (0..2 * MAX_CURSORS).for_each(|name| cursors.reset(&name.to_string()));
     assert!(deleted > 0 && cursors.generation("first") >= deleted);
+    assert!(!cursors.is_current("first", deleted - 1));
     assert_eq!((cursors.generation("kept"), cursors.generations.len()), (0, MAX_CURSORS + 1));
     let unused = cursors.generation("new");
-    cursors.set("new", Bookmark::default());
+    cursors.set("new", Bookmark::default(), unused);
     assert_eq!(cursors.generation("new"), unused);
 }

@@ -95,12 +95,19 @@ pub(super) async fn put(
     let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
     let commit: Commit = body.json(1024).await?;
     let place @ Bookmark { position, checksum, .. } = verify(&api.node, commit.place()?).await?;
-    let generation = commit.generation;
+    let (generation, names_one) =
+        (commit.generation.unwrap_or(on_arrival?), commit.generation.is_some());
 
     let mut turn = api.cursors.take_turn(&api.node).await?;
     let cursors = &mut turn.cursors;
-    if generation.unwrap_or(on_arrival?) != cursors.generation(&name) {
+    if !cursors.is_current(&name, generation) {
         return Err(moved(format!("the cursor {name} was deleted or set back meanwhile")));
+    }
+    // Nothing else tells a reader that starts over from a commit that was sent before the deletion.
+    if !names_one && cursors.is_deleted(&name) {
+        return Err(moved(format!(
+            "the cursor {name} was deleted, and only a commit with its new `generation` creates it again"
+        )));
     }
     match cursors.places.get(&name).copied() {
         None if cursors.places.len() >= MAX_CURSORS => {
@@ -119,7 +126,7 @@ pub(super) async fn put(
                     );
                     return Err(unsure);
                 }
-                Ok(_) if generation.is_some() && position < old.position => {
+                Ok(_) if names_one && position < old.position => {
                     return Err(moved(format!("the cursor {name} is at {} already", old.position)));
                 }
                 Ok(_) => return describe(cursors, &name).map(Json),
@@ -127,7 +134,7 @@ pub(super) async fn put(
         }
         _ => {}
     }
-    cursors.set(&name, place);
+    cursors.set(&name, place, generation);
     let cursor = describe(cursors, &name)?;
     turn.save().await?;
     Ok(Json(cursor))

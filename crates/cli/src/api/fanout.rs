@@ -82,7 +82,14 @@ impl Fanout {
         take: impl FnMut(Option<Bookmark>, &dyn Fn() -> Item) -> bool,
     ) -> Result<(), Stopped> {
         let mut locked = reader.lock().await;
-        let turn = if locked.is_behind() { self.turns.acquire().await.ok() } else { None };
+        let turn = match locked.is_behind().then(|| self.turns.try_acquire()) {
+            Some(Err(_)) => {
+                // Any number may wait here, where `park` cannot reach them.
+                locked.shrink();
+                self.turns.acquire().await.ok()
+            }
+            at_once => at_once.and_then(Result::ok),
+        };
         let give_way = async {
             if let Some(_turn) = turn {
                 sleep(LONGEST_TURN).await;

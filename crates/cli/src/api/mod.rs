@@ -49,6 +49,7 @@ pub(crate) struct Api {
     snapshot_download: tokio::sync::Mutex<Weak<Bytes>>,
     memory: Memory,
     fanout: Fanout,
+    followers: game::Followers,
     pub monitor: Monitor,
 }
 
@@ -75,6 +76,7 @@ impl Api {
             snapshot_download: Default::default(),
             memory: Memory::new(),
             fanout: Fanout::new(),
+            followers: Default::default(),
             monitor: Monitor::new(),
         }))
     }

@@ -109,6 +109,10 @@ pub(super) fn parse<T: DeserializeOwned>(body: Option<Bytes>, limit: usize) -> R
 }
 
 pub(super) fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
+    // The parser would put replacement characters in such a value.
+    percent_encoding::percent_decode_str(uri.query().unwrap_or_default())
+        .decode_utf8()
+        .map_err(|_| ApiError::bad_request("the query is not UTF-8; escape it in that encoding"))?;
     let query =
         Query::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?;
     Ok(query.0)

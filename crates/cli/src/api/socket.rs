@@ -108,6 +108,8 @@ async fn converse(
                     replies.push_back(answer(&api, &caller, &data).map(move |it| (it, bytes)));
                 } else {
                     caller.iter().for_each(|caller| caller.take_control_frame(data.len()));
+                    // The library queues a pong for each ping, whether or not the client reads those.
+                    socket.flush().await?;
                 }
             }
         }

@@ -43,10 +43,24 @@ impl Output {
         murmuration_cli::init_logging(args)
     }
 
-    /// Prints one result, as a line of JSON or as `text`.
+    /// Prints one result, as a line of JSON or as `text`. A command whose output nobody reads still does its
+    /// work, and its exit code tells how that went.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
+        self.offer(value, text).map(drop)
+    }
+
+    /// The same, for a command whose only work is its output. Returns whether that still has a reader.
+    pub fn offer(self, value: &impl Serialize, text: impl Display) -> io::Result<bool> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
-        writeln!(io::stdout(), "{line}")
+        write_out((line + "\n").as_bytes())
+    }
+}
+
+/// Writes to standard output, and returns whether that still has a reader.
+pub fn write_out(bytes: &[u8]) -> io::Result<bool> {
+    match io::stdout().write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        written => written.map(|()| true),
     }
 }
 

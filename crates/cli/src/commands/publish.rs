@@ -68,7 +68,11 @@ async fn publish_lines(
     let reader = std::thread::spawn(move || read_lines(&sender, topic));
     let (mut waiting, mut done) = (Vec::new(), 0);
     while !waiting.is_empty() || lines.recv_many(&mut waiting, LINES_AT_ONCE).await > 0 {
-        for outcome in client.publish_batch(waiting.clone()).await? {
+        let last = done + waiting.len();
+        let in_doubt = |done| {
+            format!("lines {} to {last} may have been published, and no later one was", done + 1)
+        };
+        for outcome in client.publish_batch(waiting.clone()).await.context(in_doubt(done))? {
             match outcome.answer {
                 Answer::Accepted(accepted) => print(&accepted, output)?,
                 Answer::Problem(problem) if outcome.status == 429 => {
@@ -78,7 +82,10 @@ async fn publish_lines(
                 }
                 Answer::Problem(problem) => {
                     let error = ClientError::Api { status: outcome.status, problem };
-                    return Err(error).context(format!("line {}", done + 1));
+                    return Err(error).context(match outcome.status {
+                        504 => in_doubt(done),
+                        _ => format!("line {}", done + 1),
+                    });
                 }
             }
             waiting.remove(0);

@@ -40,6 +40,8 @@ pub struct Args {
 
 struct Progress {
     after: Bookmark,
+    /// The peer has confirmed that the cursor need not move for anything up to here.
+    committed: Position,
     /// That of the cursor when it was read.
     generation: u32,
     events_left: u64,
@@ -53,7 +55,8 @@ impl Args {
         let (after, generation) = self.start(&client).await?;
         let recent = (self.after.is_none() && self.cursor.is_none()).then_some(after.position);
         let events_left = self.count.unwrap_or(u64::MAX);
-        let mut progress = Progress { after, generation, events_left, recent };
+        let mut progress =
+            Progress { after, committed: after.position, generation, events_left, recent };
         loop {
             match self.follow(&client, &mut progress, output).await {
                 Err(error) if matches!(error.downcast_ref(), Some(ClientError::NoAnswer(_))) => {
@@ -85,6 +88,7 @@ impl Args {
         progress: &mut Progress,
         output: Output,
     ) -> anyhow::Result<()> {
+        self.commit(client, progress).await?;
         let mut stream = client.events(progress.after).await;
         // Once a folder was trusted, positions are refused without their checksums. So they are read up to.
         if let Err(ClientError::Api { problem, .. }) = &stream
@@ -96,7 +100,6 @@ impl Args {
         }
         let mut stream = stream?;
         while progress.events_left > 0 {
-            let before = progress.after;
             for item in stream.next().await? {
                 if let Item::Gap(GapItem::GivenUp { message, .. })
                 | Item::Refusal(Problem { message, .. }) = item
@@ -109,16 +112,25 @@ impl Args {
                 else {
                     continue;
                 };
-                output.print(&item, text)?;
+                // As in `murmuration tail | head`: the reader has all that it wants.
+                if !output.offer(&item, text)? {
+                    return Ok(());
+                }
                 progress.recent.take_if(|_| position.is_some());
                 progress.after = item.resume_after().unwrap_or(progress.after);
                 progress.events_left -= u64::from(matches!(item, Item::Event { .. }));
             }
-            if let Some(name) =
-                self.cursor.as_ref().filter(|_| progress.after.position > before.position)
-            {
-                client.commit(name, progress.after, progress.generation).await?;
-            }
+            self.commit(client, progress).await?;
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, client: &Client, progress: &mut Progress) -> anyhow::Result<()> {
+        if let Some(name) = &self.cursor
+            && progress.after.position > progress.committed
+        {
+            client.commit(name, progress.after, progress.generation).await?;
+            progress.committed = progress.after.position;
         }
         Ok(())
     }

@@ -181,3 +181,30 @@ fn metrics_count_what_happened() {
         assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
     }
 }
+
+#[test]
+fn a_query_that_is_not_utf_8_is_refused_and_not_changed() {
+    let world = World::new();
+    let peer = world.found("a");
+    peer.call("POST /v1/events?topic=c%F4te", &[], b"x").is_error(400, "bad_request", "UTF-8");
+    peer.call("POST /v1/events?topic=c%C3%B4te", &[], b"x").ok();
+    assert_eq!(peer.events(0).next().unwrap()["topic"], "côte");
+}
+
+#[test]
+fn every_stream_says_why_it_ends_after_a_second_signal() {
+    let world = World::new();
+    let mut peer = world.found("a");
+    // Without its friend the peer cannot leave, so only the second signal stops it.
+    drop(world.join("b", &peer));
+    let streams = Vec::from_iter((0..40).map(|_| peer.lines("after=0", &[])));
+    peer.process.signal("INT");
+    let log = || std::fs::read_to_string(&peer.log).unwrap();
+    eventually("it is leaving", || log().contains("a second signal").then_some(()));
+    peer.process.signal("INT");
+    assert!(peer.process.wait().success());
+    for stream in streams {
+        let last = openapi::parse("Item", &stream.last().expect("it has a last item"));
+        assert_eq!(last["state"], "stopped", "{last}");
+    }
+}

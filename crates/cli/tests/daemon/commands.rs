@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
-use crate::harness::{World, eventually};
+use crate::harness::{Process, World, eventually};
 use crate::openapi;
 
 #[test]
@@ -119,4 +119,24 @@ fn completions_work_in_bash() {
     fs::write(world.path("script"), world.succeeds("completions bash") + complete).unwrap();
     let output = std::process::Command::new("bash").arg(world.path("script")).output().unwrap();
     assert_eq!(output.stdout, b"--retention-mib\n");
+}
+
+#[test]
+fn a_command_whose_output_is_closed_does_its_work_and_keeps_its_exit_code() {
+    let world = World::new();
+    let peer = world.found("a");
+    fs::write(world.path("lines"), "move\n".repeat(600)).unwrap();
+    let unread = |words| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let input = fs::File::open(world.path("lines")).unwrap();
+        Process(world.command(words).stdin(input).stdout(writer).spawn().unwrap()).wait().success()
+    };
+    assert!(unread("publish --data a --lines"));
+    assert_eq!(peer.status()["position"], 600);
+    assert!(unread("tail --data a --cursor r"));
+    assert_eq!(peer.get("/v1/cursors/r").status, 404);
+    drop(peer);
+    fs::write(world.path("a/log/0000000001.seg"), [7; 4096]).unwrap();
+    assert!(!unread("doctor --data a --world world"));
 }

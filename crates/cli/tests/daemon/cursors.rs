@@ -21,6 +21,10 @@ fn delete(peer: &Peer) {
     assert_eq!(peer.call("DELETE /v1/cursors/r", &[], b"").status, 204);
 }
 
+fn start_over(peer: &Peer, event: &Value) -> Answer {
+    commit(peer, &json!({ "place": event["place"], "generation": stored(peer)["generation"] }))
+}
+
 fn host_of_three_events(world: &World) -> (Peer, Vec<Value>) {
     let peer = world.found("a");
     peer.publish_all(&payloads(3, 1));
@@ -72,7 +76,7 @@ fn a_cursor_in_a_history_that_its_peer_has_not_heard_of_neither_skips_nor_goes_b
         commit(&x, &lost[0]).is_error(409, "unknown_history", "delete the cursor");
         assert_eq!(stored(&x)["position"], 3);
         delete(&x);
-        assert_eq!(commit(&x, &lost[0]).ok()["position"], 1);
+        assert_eq!(start_over(&x, &lost[0]).ok()["position"], 1);
     }
 }
 
@@ -149,4 +153,45 @@ fn a_checksum_of_zero_is_none() {
     let world = World::new();
     let (peer, events) = host_of_three_events(&world);
     assert_eq!(peer.items("after=1&history=0&checksum=0").next().unwrap(), events[1]);
+}
+
+#[test]
+fn a_commit_that_names_no_generation_and_comes_after_the_deletion_is_refused() {
+    let world = World::new();
+    let (peer, events) = host_of_three_events(&world);
+    commit(&peer, &events[1]).ok();
+    delete(&peer);
+    commit(&peer, &events[2]).is_error(409, "cursor_moved", "`generation`");
+    assert_eq!(stored(&peer)["error"], "not_found");
+    assert_eq!(start_over(&peer, &events[0]).ok()["position"], 1);
+}
+
+#[test]
+fn deleting_other_cursors_never_moves_a_new_one() {
+    let world = World::new();
+    let (peer, _) = host_of_three_events(&world);
+    let delete_other = |it| peer.call(&format!("DELETE /v1/cursors/match-{it}"), &[], b"").status;
+    assert!((0..260).all(|it| delete_other(it) == 204));
+    let generation = stored(&peer)["generation"].clone();
+    assert!((260..270).all(|it| delete_other(it) == 204));
+    for position in 1..=2 {
+        commit(&peer, &json!({ "position": position, "generation": generation })).ok();
+    }
+}
+
+#[test]
+fn tail_commits_what_it_printed_while_its_peer_was_down() {
+    let world = World::new();
+    let peer = world.found("a");
+    // The one line is longer than a pipe holds, so `tail` waits in the middle of it.
+    peer.publish_all(&[vec![0; 16 << 10]]);
+    let mut command = world.command("tail --data a --cursor r -n 1");
+    let mut tail = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut printed = tail.0.stdout.take().unwrap();
+    printed.read_exact(&mut [0]).unwrap();
+    drop(peer);
+    BufReader::new(&mut printed).read_line(&mut String::new()).unwrap();
+    let peer = world.start("a", "");
+    assert!(tail.wait().success());
+    assert_eq!(stored(&peer)["position"], 1);
 }

@@ -445,7 +445,8 @@ fn a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
     assert_eq!(position_after_a_refused_commit_of_0(&host), 1, "the cursor has gone back");
     host.get("/v1/events?cursor=reader").is_error(409, "checksum_needed", "can compare");
     assert_eq!(host.call("DELETE /v1/cursors/reader", &[], b"").status, 204);
-    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
+    let generation = &host.get("/v1/cursors/reader").json()["generation"];
+    assert_eq!(commit(&host, &json!({ "position": 0, "generation": generation }))["position"], 0);
 }
 
 /// The guest's world file is from before both foundings, so it starts without knowing which is its own.

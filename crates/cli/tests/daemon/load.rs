@@ -23,15 +23,23 @@ fn status_of(stream: &TcpStream) -> u16 {
     str::from_utf8(&start[9..]).unwrap().parse().unwrap()
 }
 
-/// The most that the peer has had in memory, where the system tells.
+/// The most that the peer has had in memory, or zero where the system does not tell.
+fn peak_kib(peer: &Peer) -> u64 {
+    if !cfg!(target_os = "linux") {
+        return 0;
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", peer.process.0.id())).unwrap();
+    status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+}
+
 #[track_caller]
 fn assert_peak_is_under(peer: &Peer, mib: u64) {
-    if cfg!(target_os = "linux") {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", peer.process.0.id()));
-        let status = status.unwrap();
-        let kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
-        assert!(kib.parse::<u64>().unwrap() < mib << 10, "it took {kib} KiB");
-    }
+    assert!(peak_kib(peer) < mib << 10, "it took {} KiB", peak_kib(peer));
+}
+
+fn web_socket(peer: &Peer) -> tungstenite::WebSocket<TcpStream> {
+    let url = format!("ws://{}/v1/socket?access_token={}", peer.api, peer.token);
+    eventually("there is room for a socket", || tungstenite::client(&url, connect(peer)).ok()).0
 }
 
 #[test]
@@ -124,4 +132,75 @@ fn a_body_that_announces_too_much_is_refused_before_it_is_sent() {
     let call = request(&peer, "POST /v1/events", b"Expect: 100-continue\r\n", "x");
     stream.write_all(&call[..call.len() - 1]).unwrap();
     assert_eq!(status_of(&stream), 100);
+}
+
+#[test]
+fn readers_that_wait_for_the_log_keep_nothing_that_they_read_ahead() {
+    rlimit::increase_nofile_limit(8192).unwrap();
+    let world = World::with("--publisher-bytes-per-s 2000000 --capacity-bytes-per-s 8000000");
+    let peer = world.found("a");
+    let batch = payloads(1000, 8);
+    eventually("the log is long", || {
+        peer.batch(&batch).ok();
+        (peer.status()["position"].as_u64() >= Some(30_000)).then_some(())
+    });
+    let mut streams = Vec::from_iter((0..400).map(|_| (ask(&peer, "GET /v1/events?after=0"), 0)));
+    streams.iter().for_each(|it| it.0.set_nonblocking(true).unwrap());
+    let mut buffer = vec![0; 1 << 20];
+    eventually("each has read far", || {
+        streams.retain_mut(|(stream, bytes)| {
+            *bytes += stream.read(&mut buffer).unwrap_or(0);
+            *bytes < 3 << 20
+        });
+        streams.is_empty().then_some(())
+    });
+    assert_peak_is_under(&peer, 200);
+}
+
+#[test]
+fn pings_whose_pongs_are_not_read_take_no_memory() {
+    let world = World::new();
+    let peer = world.found("a");
+    let mut socket = web_socket(&peer);
+    let pings = [&[0x89, 0x80 | 125][..], &[0; 4 + 125]].concat().repeat(8192);
+    socket.get_mut().set_write_timeout(Some(Duration::from_secs(2))).unwrap();
+    let mib_sent = (0..250).take_while(|_| socket.get_mut().write_all(&pings).is_ok()).count();
+    assert!(mib_sent < 250);
+    assert_peak_is_under(&peer, 150);
+}
+
+#[test]
+fn closed_web_sockets_leave_nothing_behind() {
+    let world = World::new();
+    let peer = world.found("a");
+    let open_and_close = |count| {
+        for _ in 0..count {
+            let mut socket = web_socket(&peer);
+            socket.close(None).unwrap();
+            while socket.read().is_ok() {}
+        }
+        peak_kib(&peer)
+    };
+    let (before, after) = (open_and_close(2000), open_and_close(20_000));
+    assert!(after <= before + 3000, "it grew from {before} to {after} KiB");
+}
+
+#[test]
+fn showdowns_whose_callers_have_gone_share_a_follower_and_keep_its_room() {
+    let world = World::new();
+    let peer = world.found("a");
+    let players = Vec::from_iter((0..10_000).map(|it| format!("{it:064x}")));
+    let terms = json!({ "name": "NAME", "after": 0, "commit_by_ms": 1 << 30, "reveal_by_ms": 1u32 << 31, "players": players });
+    let terms = terms.to_string();
+    // Calls, gives up after a moment, and says whether the call was refused by then.
+    let is_refused = |name: usize| {
+        let (mut stream, body) = (connect(&peer), terms.replace("NAME", &name.to_string()));
+        stream.write_all(&request(&peer, "POST /v1/showdowns", b"", &body)).unwrap();
+        stream.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+        stream.peek(&mut [0]).is_ok() && status_of(&stream) == 429
+    };
+    assert!(!(0..300).any(|_| is_refused(0)));
+    assert!((1..1000).any(is_refused));
+    assert_peak_is_under(&peer, 320);
+    accepted(&peer, b"move");
 }
