@@ -33,3 +33,5 @@ pub use messages::{
     ShortfallReport, SnapshotReport,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
+#[doc(hidden)]
+pub use signals::Signals;

@@ -120,7 +120,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Doctor(args) => args.run(output).await,
         Command::Plan(args) => args.run(output),
         Command::Repair(args) => args.run(output),
-        Command::Migrate(args) => args.run(output),
+        Command::Migrate(args) => args.run(output).await,
         Command::Log(command) => command.run(output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -7,7 +7,8 @@ use futures_util::stream::{BoxStream, SelectAll, StreamExt, poll_fn};
 type Requests = SelectAll<BoxStream<'static, ()>>;
 
 /// They are caught from the moment that this is made.
-pub(crate) struct Signals {
+#[doc(hidden)]
+pub struct Signals {
     /// A person's or a supervisor's.
     deliberate: Requests,
     /// The terminal has gone. The system and the shell may each say so, and that is no second request.

@@ -8,7 +8,7 @@ use crate::small_councils::SmallCouncils;
 use crate::types::{Contact, Hash, PeerId, Position, Round, Scheme, VoteKey, World};
 
 /// Where a world ended.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Ending {
     /// Its last round.
     pub round: Round,
@@ -18,6 +18,8 @@ pub struct Ending {
     pub time: u64,
     /// The players of whom its stream last said that they had joined.
     pub present: std::collections::BTreeSet<PeerId>,
+    /// The start of the chain of the block that has its last position, if that is known.
+    pub last_event: Option<[u8; 4]>,
 }
 
 impl Ledger {
@@ -42,6 +44,7 @@ impl Ledger {
 
         ledger.head = ledger.head + ending.round.0.next_multiple_of(MILESTONE_ROUNDS);
         (ledger.position, ledger.time) = (ending.position, ending.time);
+        ledger.last_event = ending.last_event;
         ledger.checkpoint = (ledger.head, ledger.position, ledger.bytes);
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council(

@@ -19,6 +19,7 @@ mod games;
 mod harness;
 mod keys;
 mod load;
+mod migrations;
 mod old_folders;
 mod openapi;
 mod operating;

@@ -13,10 +13,10 @@ use serde_json::Value;
 use crate::harness::{Peer, World, eventually, payload};
 use crate::owner::{accepted, wait_for};
 
-const MIGRATE: &str = "migrate --data peer --world world --out new";
-const SEGMENT: &str = "peer/log/0000000001.seg";
+pub const MIGRATE: &str = "migrate --data peer --world world --out new";
+pub const SEGMENT: &str = "peer/log/0000000001.seg";
 
-fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
     let below = |it: PathBuf| {
         if it.is_dir() { files(&it) } else { [(it.clone(), fs::read(it).unwrap())].into() }
@@ -24,7 +24,7 @@ fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(below).collect()
 }
 
-fn stored(format: u32) -> World {
+pub fn stored(format: impl std::fmt::Display) -> World {
     let (world, from) =
         (World::new(), format!("{}/tests/folders/{format}", env!("CARGO_MANIFEST_DIR")));
     for (path, bytes) in files(Path::new(&from)) {

@@ -8,6 +8,7 @@ use murmuration_chain::types::{Hash, Malformed, PeerId, Position, Round};
 use serde::Deserialize;
 
 const SIGNATURE_BYTES: usize = 64;
+const OWNERS_SLOT: u32 = u32::MAX;
 /// So much of an event always fits a parcel.
 const PIECE_BYTES: usize = 1000;
 
@@ -31,8 +32,11 @@ fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
     Some(value)
 }
 
+/// A block of today, and the old one's only parcel if that is the owner's recovery.
+pub(super) type Read<'a> = (Block, Option<&'a [u8]>);
+
 /// The block in a whole record.
-pub(super) fn whole(format: u32, record: &[u8]) -> Option<Block> {
+pub(super) fn whole(format: u32, record: &[u8]) -> Option<Read<'_>> {
     read(format, record.get(1..)?, |input| {
         let (parcels, counted): (Vec<OldParcel>, Vec<bool>) = take(input)?;
         Some(parcels.into_iter().zip(counted).collect())
@@ -40,7 +44,7 @@ pub(super) fn whole(format: u32, record: &[u8]) -> Option<Block> {
 }
 
 /// The block that leaves out the parcels of this `note`.
-pub(super) fn abridged<'a>(format: u32, block: &'a [u8], mut note: &'a [u8]) -> Option<Block> {
+pub(super) fn abridged<'a>(format: u32, block: &'a [u8], mut note: &'a [u8]) -> Option<Read<'a>> {
     take::<(u8, u8, Round)>(&mut note)?;
     match format {
         3 => drop(take::<(Vec<Ballot>, Ballot)>(&mut note)?),
@@ -59,11 +63,15 @@ fn read<'a>(
     format: u32,
     mut input: &'a [u8],
     parcels: impl FnOnce(&mut &'a [u8]) -> Option<Vec<(OldParcel<'a>, bool)>>,
-) -> Option<Block> {
+) -> Option<Read<'a>> {
     let (round, after): (Round, Position) = take(&mut input)?;
     let (presence, skips) = if format >= 6 { take(&mut input)? } else { Default::default() };
     let (chain, mut repacked) = (take(&mut input)?, Vec::new());
-    for (parcel, _) in parcels(&mut input)?.into_iter().filter(|&(_, counted)| counted) {
+    let parcels = parcels(&mut input)?;
+    let recovery = parcels.first().map(|&((_, it), _)| it).filter(|&(mut it)| {
+        take::<(Round, u32)>(&mut it).is_some_and(|(_, slot)| slot == OWNERS_SLOT)
+    });
+    for (parcel, _) in parcels.into_iter().filter(|&(_, counted)| counted) {
         repack(format, parcel, &mut repacked).ok()?;
     }
     let counted = vec![true; repacked.len()];
@@ -71,7 +79,7 @@ fn read<'a>(
     let mut block =
         Block::assemble(round, after, presence, std::sync::Arc::new(set.into()), counted);
     (block.chain, block.skips) = (chain, skips);
-    Some(block)
+    Some((block, recovery))
 }
 
 /// Adds parcels of today with an old one's events. Short events are now padded, so they may take several.

@@ -4,20 +4,27 @@
 //! new log, and a new world begins after them, with this peer as its founder.
 
 mod blocks;
+mod old_checkpoint;
+mod old_histories;
 mod old_log;
 mod old_world;
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use murmuration_core::{Ending, Gap, Identity, Manifest, Offer, Record, Snapshot};
+use murmuration_core::{Identity, Manifest, Offer, Record, Snapshot};
 use serde::Serialize;
 
+use self::old_histories::OldHistories;
 use self::old_log::OldLog;
 use crate::disk::data_dir::DataDir;
 use crate::disk::secret_file::{if_present, read_key, write_key};
 use crate::disk::stamp::{Stamp, Stamps, Usage};
-use crate::{FileError, OwnerKey, Position, StartError, WORLD_FILE, WorldFile, random};
+use crate::stream::judge::Doubts;
+use crate::{
+    Bookmark, FileError, HistoryId, OwnerKey, Position, StartError, WORLD_FILE, WorldFile, random,
+};
 
 /// What a migration has carried over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -36,22 +43,47 @@ pub struct Migrated {
 
 /// Carries the stopped peer in the directory `old`, of the world in `old_world_file`, into the empty directory `new`.
 /// That gets the new world's file as [`WORLD_FILE`], last of all. Nothing old is written to.
-pub fn migrate(old: &Path, old_world_file: &Path, new: &Path) -> Result<Migrated, StartError> {
+///
+/// The readers' `places` become places of the new world, which refuses those that do not stand. The migration fails
+/// soon after `is_cancelled` is set.
+pub fn migrate(
+    old: &Path,
+    old_world_file: &Path,
+    new: &Path,
+    places: &mut [Bookmark],
+    is_cancelled: &AtomicBool,
+) -> Result<Migrated, StartError> {
     let _lock = lock(old)?;
-    let mut source = OldLog::open(&old.join("log"))?;
-    let mut file =
-        old_world::read(old_world_file, source.format, read_key(&old.join("world-id"))?)?;
-    let (dir, secret) = (DataDir::open(new)?, read_key(&old.join("identity"))?);
+    let format = OldLog::format(&old.join("log"))?;
+    let world_id = read_key(&old.join("world-id"))?;
+    let mut file = old_world::read(old_world_file, format, world_id)?;
+    let histories = OldHistories::new(world_id, file.world.owner);
+    let mut source = OldLog::open(&old.join("log"), format, synced(old)?, histories)?;
+    let secret = read_key(&old.join("identity"))?;
+    let me = Identity::from_secret(secret).id();
+    if !file.world.voters.is_empty() && !file.world.voters.contains(&me) {
+        let problem = "its peer may not vote in this world; migrate the directory of a voter";
+        return Err(invalid(old, problem).into());
+    }
+    let dir = DataDir::open(new)?;
     write_key(&new.join("identity"), &secret)?;
     let (mut log, _) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
     dir.claim(&file.world, true)?;
 
-    let (mut ending, mut events) = (Ending::default(), 0);
+    let mut events = 0;
     while let Some(records) = source.next_segment()? {
-        events += records.iter().map(|it| follow(&mut ending, it)).sum::<u64>();
+        if is_cancelled.load(Ordering::Relaxed) {
+            return Err(invalid(old, "its migration was interrupted").into());
+        }
+        for record in &records {
+            if let Record::Block(block) = record {
+                events += block.events().len() as u64;
+            }
+        }
         log.commit(&records)?;
     }
-    (ending.round, ending.time) = source.end.ok_or_else(|| invalid(old, "its log has no round"))?;
+    let ending = source.ending()?;
+    dir.set_doubts(&judge(places, &source.histories, ending.position, doubts(old)?))?;
 
     let store = dir.snapshot_store(&[])?;
     let folder = old.join("snapshots");
@@ -67,7 +99,6 @@ pub fn migrate(old: &Path, old_world_file: &Path, new: &Path) -> Result<Migrated
     let offers = Vec::from_iter(store.manifests().iter().map(Manifest::offer));
     let snapshots = offers.iter().map(|it| it.position).collect();
 
-    let me = Identity::from_secret(secret).id();
     let first = Record::sequel(&file.world, (me, &dir.vote_secret()?), (&ending, offers), random());
     (file.founder, file.founding) = (Some(me), first.founding());
     log.commit(&[first])?;
@@ -81,7 +112,7 @@ pub fn migrate(old: &Path, old_world_file: &Path, new: &Path) -> Result<Migrated
         OwnerKey::load(&owner_key(old))?.save(&owner_key(new))?;
     }
     file.save(&new.join(WORLD_FILE))?;
-    let (format, through, is_certified) = (source.format, ending.position, file.world.certified);
+    let (through, is_certified) = (ending.position, file.world.certified);
     Ok(Migrated { format, events, through, snapshots, is_certified })
 }
 
@@ -96,21 +127,48 @@ fn lock(old: &Path) -> Result<Option<File>, StartError> {
     }
 }
 
-/// Moves `ending` past a record, and returns how many events that has.
-fn follow(ending: &mut Ending, record: &Record) -> u64 {
-    match record {
-        Record::Block(block) => {
-            for (player, has_joined) in block.presence() {
-                ending.present.remove(player);
-                ending.present.extend(has_joined.then_some(player));
-            }
-            ending.position = block.through();
-            return block.events().len() as u64;
-        }
-        Record::Gap(Gap::Lost { through, .. }) => ending.position = *through,
-        _ => {}
+fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    if_present(fs::read(path)).map_err(FileError::at(path))
+}
+
+/// The segment and the length that the old log had at its last sync. Format 5 began to keep that.
+fn synced(old: &Path) -> Result<Option<(u64, u64)>, FileError> {
+    let stamp = read_if_present(&old.join("stamp"))?.unwrap_or_default();
+    let numbers = stamp.as_chunks().0.first_chunk::<2>();
+    Ok(numbers.map(|it| it.map(u64::from_le_bytes).into()))
+}
+
+/// The positions that repairs have dropped from the old log.
+fn doubts(old: &Path) -> Result<Doubts, FileError> {
+    let (path, mut doubts) = (old.join("stream"), Doubts::default());
+    if let Some(bytes) = read_if_present(&path)? {
+        let (_, dropped): (Option<HistoryId>, Option<(Position, Position)>) =
+            postcard::from_bytes(&bytes).map_err(|_| invalid(&path, "it is damaged"))?;
+        dropped.into_iter().for_each(|(branch, last)| doubts.note_fork(branch, last));
     }
-    0
+    Ok(doubts)
+}
+
+/// Gives each place that stands the new world's history. The others become bare positions that it doubts.
+fn judge(
+    places: &mut [Bookmark],
+    histories: &OldHistories,
+    end: Position,
+    mut doubts: Doubts,
+) -> Doubts {
+    let branch = histories.first_branch();
+    branch.into_iter().for_each(|it| doubts.note_fork(it, Position(0)));
+    for place in places {
+        let stands = place.history.map(|it| histories.stands_through(it)).or(branch);
+        let stands = stands.map_or(end, |it| it.min(end));
+        if place.position <= stands {
+            *place = Bookmark::new(place.position, HistoryId(0));
+        } else {
+            doubts.note_fork(stands, place.position);
+            *place = place.position.into();
+        }
+    }
+    doubts
 }
 
 /// The snapshot in a file, if that is one which `stands`.
