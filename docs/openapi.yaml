@@ -327,7 +327,8 @@ paths:
         `cursor_moved` that it was deleted, went back, or is further on. A repeated call does no harm.
 
         A commit with no `generation` counts in the one in which its request arrived. If the cursor is
-        further on, it stays there, and the answer is 200 with that later place.
+        further on, it stays there, and the answer is 200 with that later place. Such a commit cannot create a
+        cursor that was deleted, and gets `cursor_moved`.
 
         The peer refuses a place that it cannot vouch for, as a stream would. A cursor goes back only from a
         place that was given up. To start over from any other, delete it.

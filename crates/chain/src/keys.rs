@@ -108,6 +108,11 @@ impl RecentKeys {
         Self { life_rounds, trails: BTreeMap::new(), horizon: Horizon::default() }
     }
 
+    /// Notes that the events up to a position are another world's. Their keys are unknown, and not honoured.
+    pub(crate) fn begin_after(&mut self, position: Position) {
+        self.horizon.0 = position;
+    }
+
     pub fn life(&self) -> u64 {
         self.life_rounds.into()
     }

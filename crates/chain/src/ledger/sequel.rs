@@ -44,6 +44,7 @@ impl Ledger {
 
         ledger.head = ledger.head + ending.round.0.next_multiple_of(MILESTONE_ROUNDS);
         (ledger.position, ledger.time) = (ending.position, ending.time);
+        ledger.keys.begin_after(ending.position);
         ledger.last_event = ending.last_event;
         ledger.checkpoint = (ledger.head, ledger.position, ledger.bytes);
         let mut small_councils = SmallCouncils::default();

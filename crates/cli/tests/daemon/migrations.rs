@@ -5,8 +5,9 @@
 use std::fs;
 use std::process::Command;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
+use crate::cursors::commit;
 use crate::harness::{Peer, Process, World, eventually, payload};
 use crate::old_folders::{MIGRATE, SEGMENT, files, stored};
 use crate::owner::accepted;
@@ -24,8 +25,8 @@ fn is_refused(world: &World, command: &str, advice: &str) {
     assert_eq!(files(&world.path("")), before);
 }
 
-/// The places that the founder and a newcomer give the last old position, once each has served both.
-fn swap_places(world: &World, founder: &Peer) -> [String; 2] {
+/// The places that the founder and a newcomer give the last old position, and the error of each for the other's.
+fn swap_places(world: &World, founder: &Peer) -> ([String; 2], Value) {
     let newcomer = world.join("newcomer", founder);
     let last = founder.events(0).find(|it| it["position"] == 8).unwrap();
     let line = format!("PUT /v1/snapshots/{}", last["place"].as_str().unwrap());
@@ -34,25 +35,25 @@ fn swap_places(world: &World, founder: &Peer) -> [String; 2] {
         let place = || peer.get("/v1/snapshot?at_least=8").headers.remove("murmuration-place");
         eventually("it has the snapshot", place).to_str().unwrap().to_owned()
     });
-    for (peer, place) in [(founder, &places[1]), (&newcomer, &places[0])] {
-        let next = peer.items(&format!("after={place}")).next().unwrap();
-        assert_eq!(next["position"], 9, "{next}");
-    }
-    places
+    let errors = [(founder, &places[1]), (&newcomer, &places[0])]
+        .map(|(peer, place)| commit(peer, &json!({ "place": place })).json()["error"].clone());
+    (places, json!(errors))
 }
 
 #[test]
 fn the_last_old_position_has_one_place() {
     let world = stored(6);
-    let [founders, newcomers] = swap_places(&world, &start_migrated(&world));
-    assert_eq!(founders, newcomers);
+    let ([founders, newcomers], errors) = swap_places(&world, &start_migrated(&world));
+    assert_eq!((founders, errors), (newcomers, json!([null, null])));
 }
 
 #[test]
-fn a_world_that_the_last_release_migrated_serves_both_places_of_that_position() {
+fn a_world_that_the_last_release_migrated_calls_neither_place_of_that_position_given_up() {
     let world = stored("6-migrated");
     fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
-    swap_places(&world, &world.start("new", "--trust-folder").live());
+    let (_, errors) = swap_places(&world, &world.start("new", "--trust-folder").live());
+    // The stored folder is a copy. After a trusted start, a peer serves no place that it cannot compare.
+    assert_eq!(errors, json!([null, "checksum_needed"]));
 }
 
 #[test]

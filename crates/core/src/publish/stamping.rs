@@ -105,6 +105,11 @@ impl Publishing {
         self.publisher.rejoin(net, ticket, key, post)
     }
 
+    /// See [`IdempotencyKeys::doubt`].
+    pub fn doubt_key(&mut self, key: u64, time: u64) -> bool {
+        self.publisher.keys.doubt(key, time)
+    }
+
     /// Takes a new call at a peer that is live, unless there is no room for it.
     pub fn call(
         &mut self,
@@ -113,11 +118,6 @@ impl Publishing {
         ticket: Ticket,
         content: Content,
     ) -> Result<(), Refused> {
-        if let Some(key) = content.key()
-            && let Some(rounds) = self.publisher.wait_for_key(key, replica.ledger().time)
-        {
-            return Err(Refused::Busy { retry_after: cx.net.round * rounds as u32 });
-        }
         // A world of version 0 moves on within seconds, since no release that knows only that can join it.
         if matches!(content, Content::Own(Post { topic: Some(_), .. }, _))
             && replica.ledger().version() < LedgerVersion::V1

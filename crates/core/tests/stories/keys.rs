@@ -56,6 +56,11 @@ impl Village {
         self.grow(140);
     }
 
+    fn trust_the_newest_checkpoint(&mut self) {
+        let newest = self.newest_checkpoint(0);
+        self.trusts.insert(CALLER, newest);
+    }
+
     fn come_back(&mut self) {
         self.lasting_contacts = vec![0];
         self.start(CALLER, 0);
@@ -186,6 +191,35 @@ fn an_empty_disk_replays_as_far_back_as_its_keys_are_honoured() {
             assert_eq!(village.call(key), Some(village.only(key)), "{key}");
         }
     }
+}
+
+#[test]
+fn an_empty_disk_finds_its_keys_before_the_checkpoint_that_it_was_given() {
+    for is_all_retained in [true, false] {
+        let (mut village, [before_first, ..]) = three_calls_and_an_empty_disk();
+        if !is_all_retained {
+            village.houses.iter_mut().for_each(|house| house.retains_from = before_first);
+        }
+        village.trust_the_newest_checkpoint();
+        village.come_back();
+        for key in ["first", "second", "third", "new"] {
+            assert_eq!(village.call(key), Some(village.only(key)), "{key}");
+        }
+    }
+}
+
+#[test]
+fn a_retry_never_becomes_a_new_event_by_outlasting_its_key() {
+    let (mut village, _) = three_calls_and_an_empty_disk();
+    village.drop_history();
+    village.trust_the_newest_checkpoint();
+    village.come_back();
+    for _ in 0..7 {
+        assert_eq!(village.call("second"), None);
+        village.run(100.0);
+    }
+    assert_eq!(village.call("new"), Some(village.only("new")));
+    village.only("second");
 }
 
 #[test]
@@ -367,6 +401,15 @@ fn a_run_goes_on_while_other_keys_fill_the_table_and_is_known_long_after() {
     let events = village.houses[0].events.len();
     assert_eq!([0, 1].map(|it| village.repeat(&numbered(0, it))), [None, Some(Position(2))]);
     assert_eq!(village.houses[0].events.len(), events);
+}
+
+#[test]
+fn a_run_can_begin_while_other_keys_fill_the_table() {
+    let mut village = Village::of(3);
+    assert!(!village.use_keys(0..140_000));
+    village.use_numbered_keys(2, 0..5000);
+    assert!(village.repeat(&numbered(1, 2499)).is_some());
+    assert!(!village.use_keys(140_000..140_001));
 }
 
 #[test]

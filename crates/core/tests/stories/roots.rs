@@ -15,7 +15,7 @@ impl Village {
         self.with(index, |peer, now| peer.status(now).reason)
     }
 
-    fn newest_checkpoint(&mut self, index: usize) -> CheckpointId {
+    pub fn newest_checkpoint(&mut self, index: usize) -> CheckpointId {
         self.with(index, |peer, now| peer.status(now).checkpoint).unwrap()
     }
 
