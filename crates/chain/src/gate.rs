@@ -60,10 +60,20 @@ pub struct Gate {
     pub(crate) latest_certificate: Date,
     /// Never set in a ledger's own gate.
     #[serde(skip)]
-    spared: Option<PeerId>,
+    leeway: Leeway,
     /// That of the round that is being applied.
     #[serde(skip)]
     version: LedgerVersion,
+}
+
+/// Where a peer's transport is more lenient than its ledger.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leeway {
+    /// It needs no valid certificate, since the roster keeps it.
+    pub last_voter: Option<PeerId>,
+    /// The wall clock of a peer that is behind. The date of an old round may have been taken back since.
+    pub clock: Option<Date>,
 }
 
 /// Those who were members when certificates came to be needed, and until when they may do without.
@@ -77,7 +87,7 @@ pub(crate) struct Grace {
 struct Revoked {
     /// Certificates issued up to this date are void...
     through: Date,
-    /// ...from this one on.
+    /// ...from this one on. Zero also closes its links at once.
     since: Date,
 }
 
@@ -96,7 +106,7 @@ impl Gate {
             grace: None,
             calendar: Calendar::default(),
             latest_certificate: Date(0),
-            spared: None,
+            leeway: Leeway::default(),
             version: LedgerVersion::V0,
         }
     }
@@ -113,7 +123,7 @@ impl Gate {
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
         let verified = certificate.map_or(Err(Barred::Uncertified), |it| self.check(player, it));
-        let is_spared = self.spared == Some(player)
+        let is_spared = self.leeway.last_voter == Some(player)
             || self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
         if self.certified && !is_spared { verified.map(Some) } else { Ok(verified.ok()) }
     }
@@ -131,7 +141,7 @@ impl Gate {
 
     /// Whether a verified player is still welcome.
     pub fn standing(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
-        self.standing_on(self.date, player, validity)
+        self.standing_on(self.date, |since| since <= self.date, player, validity)
     }
 
     /// Whether a client may publish, with a verified certificate or none.
@@ -142,22 +152,28 @@ impl Gate {
 
     /// Whether a verified player may have a link. This lags [`Gate::standing`] by 64 to 128 rounds.
     pub fn allows_link(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
-        self.standing_on(self.milestones[0], player, validity)
+        // The date stands still in rounds that clocks jump over, so a milestone of a ban's date may be from before it.
+        let [date, _] = self.milestones;
+        self.standing_on(date, |since| since < date || since == Date(0), player, validity)
     }
 
     fn standing_on(
         &self,
         date: Date,
+        has_begun: impl Fn(Date) -> bool,
         player: PeerId,
         when: Option<Validity>,
     ) -> Result<(), Barred> {
         let voids =
-            |it: &Revoked| it.since <= date && when.is_none_or(|own| own.issued <= it.through);
+            |it: &Revoked| has_begun(it.since) && when.is_none_or(|own| own.issued <= it.through);
         let is_over = |it: &Grace| it.until <= date || !it.players.contains(&player);
+        let has_grace = self.grace.as_ref().is_some_and(|it| !is_over(it));
+        let today = self.leeway.clock.map_or(date, |clock| clock.min(date));
         match when {
             _ if self.revoked.get(&player).is_some_and(voids) => Err(Barred::Revoked),
-            _ if self.spared == Some(player) => Ok(()),
-            Some(own) if self.certified && own.expires <= date => Err(Barred::Expired),
+            _ if self.leeway.last_voter == Some(player) => Ok(()),
+            _ if has_grace && self.version >= LedgerVersion::V2 => Ok(()),
+            Some(own) if self.certified && own.expires <= today => Err(Barred::Expired),
             None if self.grace.as_ref().is_some_and(is_over) => Err(Barred::Uncertified),
             _ => Ok(()),
         }
@@ -197,7 +213,7 @@ impl Gate {
         self.certified = true;
         if self.version >= LedgerVersion::V2 {
             // No seat has had a say in any date that it took in an earlier version.
-            self.leap_to(Date(0));
+            self.leap_to(Date(1));
             self.note_signed(now);
         } else {
             self.date = self.date.max(now);
@@ -270,11 +286,16 @@ impl Gate {
     /// What has been revoked stays so. A grace gets no longer, and from version 2 on no shorter either.
     fn leap_to(&mut self, date: Date) {
         if date < self.date {
-            self.milestones = self.milestones.map(|it| it.min(date));
             let [links, _] = self.milestones;
-            Arc::make_mut(&mut self.revoked)
-                .values_mut()
-                .for_each(|it| it.since = it.since.min(links));
+            self.milestones = self.milestones.map(|it| it.min(date));
+            for Revoked { since, .. } in Arc::make_mut(&mut self.revoked).values_mut() {
+                *since = match *since < links {
+                    _ if self.version < LedgerVersion::V2 => (*since).min(self.milestones[0]),
+                    true => Date(0),
+                    // It may still have a seat.
+                    false => (*since).min(date),
+                };
+            }
         }
         if let Some(Grace { until, .. }) = &mut self.grace {
             *until = match Duration::from_millis(until.0.saturating_sub(self.date.0)) {
@@ -303,10 +324,10 @@ impl Gate {
         self.latest_certificate
     }
 
-    /// The same gate for a driver, in which the `last` voter needs no valid certificate, since the roster keeps it.
+    /// The same gate for a transport.
     #[doc(hidden)]
-    pub fn sparing(&self, last: Option<PeerId>) -> Self {
-        Self { spared: last, ..self.clone() }
+    pub fn with(&self, leeway: Leeway) -> Self {
+        Self { leeway, ..self.clone() }
     }
 
     /// Returns whether the revocation is authentic and new. Only a player that `is_listed` keeps its
@@ -353,90 +374,4 @@ impl Gate {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::types::Identity;
-
-    const PLAYER: PeerId = PeerId([1; 32]);
-    const MINUTE: Duration = Duration::from_secs(60);
-
-    fn world() -> (World, Identity) {
-        let owner = Identity::from_secret([9; 32]);
-        (World { certified: true, ..World::new(owner.id()) }, owner)
-    }
-
-    #[test]
-    fn only_the_owners_certificate_for_this_key_and_world_is_honoured() {
-        let (world, owner) = world();
-        let sign = |world, signer| Certificate::sign(world, signer, PLAYER, Date(5), MINUTE);
-        let (gate, good) = (Gate::new(&world), sign(&world, &owner));
-        assert_eq!(gate.admits(PLAYER, Some(&good.to_string().parse().unwrap())), Ok(()));
-        assert_eq!(gate.admits(PLAYER, None), Err(Barred::Uncertified));
-        assert_eq!(gate.admits(PeerId([2; 32]), Some(&good)), Err(Barred::OtherPlayer));
-
-        let mut extended = good;
-        extended.validity.expires.0 += 1;
-        let (other_world, stranger) = (World::new(owner.id()), Identity::from_secret([8; 32]));
-        for forged in [extended, sign(&other_world, &owner), sign(&world, &stranger)] {
-            assert_eq!(gate.admits(PLAYER, Some(&forged)), Err(Barred::Forged));
-        }
-        assert_eq!(Gate::new(&other_world).admits(PLAYER, None), Ok(()));
-    }
-
-    #[test]
-    fn the_date_follows_the_rounds_and_the_owner_and_links_follow_later() {
-        let (world, owner) = world();
-        let sign = |now| Certificate::sign(&world, &owner, PLAYER, Date(now), MINUTE);
-        let (mut gate, first) = (Gate::new(&world), sign(1_000_000));
-        gate.let_in(PLAYER, Some(&first)).unwrap();
-        (0..599).for_each(|_| gate.pass_round());
-        assert_eq!(gate.admits(PLAYER, Some(&first)), Ok(()));
-        gate.pass_round();
-        assert_eq!(gate.admits(PLAYER, Some(&first)), Err(Barred::Expired));
-
-        let second = sign(1_060_000);
-        gate.let_in(PLAYER, Some(&sign(9_000_000))).unwrap();
-        assert_eq!(gate.admits(PLAYER, Some(&second)), Err(Barred::Expired));
-        for allowed in [true, true, false] {
-            assert_eq!(gate.allows_link(PLAYER, Some(second.validity)).is_ok(), allowed);
-            gate.pass_milestone();
-        }
-    }
-
-    #[test]
-    fn only_a_plausible_clock_can_show_a_date_to_be_ahead_and_a_world_may_stand_still() {
-        let ((world, owner), day) = (world(), |days: u64| Date(days * 24 * 3_600_000));
-        let mut gate = Gate::new(&world);
-        let first = Certificate::sign(&world, &owner, PLAYER, day(100), MINUTE);
-        gate.let_in(PLAYER, Some(&first)).unwrap();
-        assert!(gate.is_dated_ahead(day(102), Some(day(100))));
-        for (issued, clock) in [(101, 100), (101, 99), (465, 465), (465, 0)] {
-            assert!(!gate.is_dated_ahead(day(issued), Some(day(clock))), "{issued} on {clock}");
-        }
-    }
-
-    #[test]
-    fn a_grace_lasts_for_a_day_of_rounds_however_the_date_jumps() {
-        let owner = Identity::from_secret([9; 32]);
-        let mut gate = Gate::new(&World { round_ms: 3_600_000, ..World::new(owner.id()) });
-        gate.follow(LedgerVersion::V2);
-        gate.close(Date(0), [PLAYER].into_iter());
-        for hour in 0..30 {
-            assert_eq!(gate.admits(PLAYER, None).is_ok(), hour < 24, "after {hour} hours");
-            gate.pass_round();
-            gate.leap_to(Date(0) + CERTIFICATE_GRACE * (hour % 3 * 100));
-        }
-    }
-
-    #[test]
-    fn a_revocation_voids_what_was_issued_before_it_and_only_the_owner_can_sign_one() {
-        let (world, owner) = world();
-        let sign = |now| Certificate::sign(&world, &owner, PLAYER, Date(now), MINUTE);
-        let revocation = |signer| Revocation::sign(&world, signer, PLAYER, Date(20));
-        let (mut gate, stranger) = (Gate::new(&world), Identity::from_secret([8; 32]));
-        assert!(!gate.revoke(&revocation(&stranger), true));
-        assert!(gate.revoke(&revocation(&owner), true) && !gate.revoke(&revocation(&owner), true));
-        assert_eq!(gate.admits(PLAYER, Some(&sign(10))), Err(Barred::Revoked));
-        assert_eq!(gate.admits(PLAYER, Some(&sign(21))), Ok(()));
-    }
-}
+mod tests;

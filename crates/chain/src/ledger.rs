@@ -132,6 +132,7 @@ impl Ledger {
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;
         self.index_councils()?;
+        self.gate.follow(self.version());
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS

@@ -323,14 +323,17 @@ fn tickets_hand_on_whether_a_lone_lasting_contact_is_the_owners_or_only_the_host
 }
 
 #[test]
-fn a_host_renews_its_own_certificate_although_its_world_was_founded_without_any() {
+fn a_host_renews_a_certificate_that_ends_soon_or_is_dated_ahead_although_its_world_began_open() {
     let [dir] = dirs();
     let world = host(&dir).unwrap().world.world;
     let owner = OwnerKey::load(&WorldFile::owner_key_path(&dir.path().join(WORLD_FILE))).unwrap();
-    let old = owner.certify(&world, peer_id(dir.path()).unwrap(), PATIENCE);
-    let path = dir.path().join("certificate");
-    std::fs::write(&path, old.to_string()).unwrap();
-    host(&dir).unwrap();
-    let new: Certificate = std::fs::read_to_string(path).unwrap().trim().parse().unwrap();
-    assert!(new.validity.expires > old.validity.expires + MAX_CERTIFICATE_LIFE / 2);
+    let (me, path) = (peer_id(dir.path()).unwrap(), dir.path().join("certificate"));
+    let ending = owner.certify(&world, me, PATIENCE);
+    let next_year = ending.validity.issued + MAX_CERTIFICATE_LIFE;
+    for old in [ending, Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE)] {
+        std::fs::write(&path, old.to_string()).unwrap();
+        host(&dir).unwrap();
+        let new: Certificate = std::fs::read_to_string(&path).unwrap().trim().parse().unwrap();
+        assert!(new.validity.issued < next_year && next_year <= new.validity.expires);
+    }
 }

@@ -23,13 +23,12 @@ use crate::version::Versions;
 const MARK: Hash = *b"murmuration ledger, of a version";
 const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
 
+/// Postcard stores no count, and uses this only to limit what is read. The marks and the version say what follows.
+const ELEMENTS: usize = usize::MAX;
+
 /// Writes the encoder and the decoder from one list, which must name every stored field.
 macro_rules! layout {
     (V0: $($first:ident),*; $($version:ident: $($later:ident),*; inside: $($outer:ident.$inner:ident),*;)*) => {
-        /// The most elements that a ledger has. Postcard stores no count, so fewer may be written and read.
-        const ELEMENTS: usize =
-            4 + [$(stringify!($first),)* $($(stringify!($later),)* $(stringify!($inner),)*)*].len();
-
         fn write_fields<S: SerializeTuple>(ledger: &Ledger, out: &mut S) -> Result<(), S::Error> {
             $(out.serialize_element(&ledger.$first)?;)*
             $(if ledger.version() >= LedgerVersion::$version {

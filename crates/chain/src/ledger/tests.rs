@@ -72,6 +72,19 @@ fn each_version_has_its_pinned_bytes() {
 }
 
 #[test]
+fn a_ledger_that_has_every_optional_part_is_read_back() {
+    for version in (1..=LedgerVersion::NEWEST.0).map(LedgerVersion) {
+        let mut ledger = founded(version, 1);
+        ledger.gate.close(Date(1), [identity(0).id()].into_iter());
+        publish(&mut ledger, 0, Change::SignHeads);
+        idle(&mut ledger, CHECKPOINT_ROUNDS - 1);
+        assert!(ledger.topics != TopicChain::default());
+        let read = unpack(&pack(&ledger)).and_then(Ledger::validated).unwrap();
+        assert_eq!(read.own_id(), ledger.own_id());
+    }
+}
+
+#[test]
 fn a_world_moves_on_a_whole_term_after_four_voters_in_five_know_the_next_version() {
     let mut ledger = founded(LedgerVersion::V0, 10);
     (0..8).for_each(|member| publish(&mut ledger, member, SPEAKS));

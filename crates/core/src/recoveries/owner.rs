@@ -33,6 +33,10 @@ impl OwnerTasks {
         self.today = Some(today);
     }
 
+    pub fn today(&self) -> Option<Date> {
+        self.today
+    }
+
     pub fn is_dated_ahead(&self, ledger: &Ledger, issued: Date) -> bool {
         ledger.gate.is_dated_ahead(issued, self.today)
     }
@@ -58,6 +62,15 @@ impl OwnerTasks {
         cx.identity.certificate().is_some_and(|own| ledger.gate.may_seem_ahead(own.validity.issued))
     }
 
+    /// Whether this peer is a member that needs a certificate, and has none that is valid.
+    fn is_only_spared(&self, cx: &Context, Ledger { gate, roster, .. }: &Ledger) -> bool {
+        let own = cx.identity.certificate().map(|it| it.validity);
+        gate.is_certified()
+            && roster.find(cx.me).is_some_and(|(_, me)| me.until.is_none())
+            && (own.is_none_or(|it| Some(it.expires) <= self.today)
+                || gate.standing(cx.me, own).is_err())
+    }
+
     /// What to add to the reason in a status, while a certificate is or may be held back for its date.
     pub fn date_advice(&self, cx: &Context, ledger: &Ledger, cause: Cause) -> &'static str {
         let is_recent = |then| cx.net.now.since(then) < TELL_OF_DATE;
@@ -70,10 +83,8 @@ impl OwnerTasks {
         } else if self.today.is_some_and(|it| ledger.gate.is_far_past(it)) {
             ". Certificates expire by a date that is over a day ahead of this machine's; if this machine is right, \
              the owner can take that date back by changing any setting"
-        } else if ledger.roster.find(cx.me).is_some_and(|(slot, me)| {
-            ledger.gate.standing(cx.me, me.validity).is_err() && ledger.roster.is_last(slot)
-        }) {
-            ". It has no valid certificate, and stays only as the world's last voter; \
+        } else if self.is_only_spared(cx, ledger) {
+            ". It has no valid certificate, and stays only for a day of grace or as the last voter; \
              get one from the owner, and start it again"
         } else {
             ""

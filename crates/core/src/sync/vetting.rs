@@ -32,7 +32,9 @@ use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::fetch::Source;
 use crate::sync::rule::{Grounds, Rule};
 use crate::types::codec::{pack, prefix};
-use crate::types::{Cause, CheckpointId, Contact, Hash, HistoryId, PeerId, Round, Scheme, Time};
+use crate::types::{
+    Cause, CheckpointId, Contact, Date, Hash, HistoryId, PeerId, Round, Scheme, Time,
+};
 use crate::wire::{MarkAnswer, MarkQuestion, Message};
 
 /// It asks about a new mark at most this often.
@@ -181,6 +183,8 @@ pub(super) struct Vetting {
     pub is_returning: bool,
     /// It is any other member that may have been away. It has not always needed witnesses, so it never waits long.
     is_recheck: bool,
+    /// By the wall clock it has been away, whatever its timer says.
+    has_slept: bool,
     /// Whether it waits for its witnesses however long they take.
     is_strict: bool,
     /// It is a lasting contact that has been restarted, and that no vote waits for.
@@ -229,12 +233,17 @@ impl Vetting {
     pub fn recheck_if_stale(&mut self, now: Time, moved: Time, (me, own): (PeerId, &Ledger)) {
         if self.is_over
             && self.run.is_none()
-            && now.since(self.began.map_or(moved, |it| it.max(moved))) > STALE_AFTER
+            && (self.has_slept || now.since(self.began.map_or(moved, |it| it.max(moved))) > STALE_AFTER)
             // One that ended unasked would begin again with each datagram, and no certificate would ever count.
             && may_be_misled(own, me)
         {
             *self = Self { vouched: self.vouched, is_recheck: true, ..Self::default() };
         }
+        self.has_slept = false;
+    }
+
+    pub fn on_date(&mut self, last: Date, today: Date) {
+        self.has_slept |= today > last + STALE_AFTER;
     }
 
     /// The peer has been restarted.

@@ -151,3 +151,38 @@ fn the_last_of_voters_that_expire_together_keeps_its_links_and_can_start_again()
         village.accepts(3, "on we go") && village.reason(last).contains("no valid certificate")
     );
 }
+
+#[test]
+fn certificates_that_ran_out_while_none_was_needed_get_the_day_of_grace_too() {
+    let later_s = TODAY_S + 100 * DAY.as_secs();
+    let mut village = open_world(3);
+    (0..3).for_each(|index| set_clock(&mut village, index, later_s));
+    certify(&mut village, 9, TODAY_S, 90 * DAY);
+    require_certificates(&mut village, later_s);
+    village.run(40.0);
+    assert_eq!([1, 9].map(|it| standing(&mut village, it)), [Ok(()), Err(Barred::Expired)]);
+    assert!(village.reason(0).contains("no valid certificate"));
+    assert_eq!(members(&mut village, 0), 3);
+}
+
+#[test]
+fn a_newcomer_does_not_expire_by_a_date_that_it_replays_and_that_was_taken_back() {
+    let mut village = certified(&[400 * DAY]);
+    set_clock(&mut village, 0, NEXT_YEAR_S);
+    let command = ban(&village, 99, NEXT_YEAR_S);
+    enact(&mut village, 0, &command).unwrap();
+    village.run(300.0);
+    certify(&mut village, 1, TODAY_S, DAY);
+    assert_eq!(standing(&mut village, 1), Err(Barred::Expired));
+    set_clock(&mut village, 0, TODAY_S);
+    require_certificates(&mut village, TODAY_S);
+    village.run(20.0);
+
+    let (newcomer, own) = (village.add(0), village.certificates[&1]);
+    for _ in 0..15_000 {
+        village.run(0.001);
+        let standing = |peer: &mut Peer, _| peer.gate().standing(own.player, Some(own.validity));
+        assert_eq!(village.with(newcomer, standing), Ok(()));
+    }
+    assert!(village.accepts(newcomer, "here"));
+}

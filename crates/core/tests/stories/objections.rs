@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration_core::wire::{Change, Frame, Message};
-use murmuration_core::{Peer, Phase, Record};
+use murmuration_core::{Date, Peer, Phase, Record};
 
 use crate::old_tickets::issue_ticket;
 use crate::steps::{HOST, pass_checkpoint, status};
@@ -212,4 +212,29 @@ fn a_guest_that_knows_its_one_lasting_contact_to_be_the_owners_waits_for_that() 
     village.cut.remove(&(FRIEND, HOLDER));
     village.run(60.0);
     assert_eq!(village.story(HOLDER), ["true"]);
+}
+
+/// The control shows that only the wall clock tells it.
+#[test]
+fn a_member_whose_timer_stood_still_while_it_slept_asks_its_lasting_contact() {
+    for has_wall_clock in [true, false] {
+        let mut village = Village::with_settings(3, |it| it.followers.extend([1, 2])).listing(&[1]);
+        let (sleeper, asleep) = (village.houses[2].peer.take(), village.now);
+        let alone = village.houses[HOST].disk.clone();
+        let voter = village.add(HOST);
+        village.settle();
+        village.with(HOST, Peer::leave);
+        village.run(20.0);
+        assert!(village.accepts(voter, "true"));
+        go_on_alone(&mut village, HOST, alone);
+        village.cut.retain(|&(from, to)| from != 2 && to != 2);
+        village.far.extend([1, voter].map(|index| (index, Duration::from_millis(400))));
+        (village.houses[2].peer, village.houses[2].timer_lag) =
+            (sleeper, village.now.since(asleep));
+        if has_wall_clock {
+            village.with(2, |peer, _| peer.set_date(Date(1_050_000)));
+        }
+        village.run(30.0);
+        assert_eq!(village.story(2) == ["true"], has_wall_clock, "{:?}", village.story(2));
+    }
 }

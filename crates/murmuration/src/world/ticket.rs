@@ -30,6 +30,8 @@ pub const WORLD_FILE: &str = "world.toml";
 const HOST_RELAY_BYTES_PER_S: u64 = 2_500_000;
 /// A host that starts this close to the end of its own certificate signs a new one.
 const RENEW_BEFORE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// So does one whose certificate is dated further ahead than this, which no peer would publish.
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// All that a newcomer needs. It holds the world's invite, so share it as you would a password.
 ///
@@ -250,8 +252,9 @@ fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
     let key = WorldFile::owner_key_path(&world_path(data_dir));
     // A world that has come to need certificates since its founding had its host get one for that.
     let is_due = is_present(&key)?
-        && read_certificate(data_dir)?
-            .map_or(world.certified, |it| it.validity.expires <= today() + RENEW_BEFORE);
+        && read_certificate(data_dir)?.map_or(world.certified, |it| {
+            it.validity.expires <= today() + RENEW_BEFORE || it.validity.issued > today() + DAY
+        });
     if is_due {
         let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;

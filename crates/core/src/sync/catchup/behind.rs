@@ -10,7 +10,7 @@ use crate::params::{FULL_MESH, QUIET_BATCH, WINDOW};
 use crate::replica::Replica;
 use crate::sync::trust::Roots;
 use crate::types::stats::quantile;
-use crate::types::{Contact, PeerId, Round, Time};
+use crate::types::{Contact, Date, PeerId, Round, Time};
 use crate::wire::{BootstrapInfo, Message};
 
 /// How many rounds a peer makes up by asking for proofs and parcels, without a replay. Further behind, it takes
@@ -48,6 +48,11 @@ impl Catchup {
 
     pub fn set_contact(&mut self, me: Contact) {
         self.bootstrap.me = me;
+    }
+
+    /// The wall clock has moved on between two of the driver's turns.
+    pub fn on_date(&mut self, last: Date, today: Date) {
+        self.vetting.on_date(last, today);
     }
 
     /// Another peer is heard. If this is a member whose head has long stood still, its council may have ended.
