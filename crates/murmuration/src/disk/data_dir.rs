@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `log/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/` and `snapshots/`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -24,12 +24,17 @@ pub(crate) const VOTE_KEY: &str = "vote-key";
 pub(crate) const CERTIFICATE: &str = "certificate";
 const DOUBTS: &str = "stream";
 const EDGE: &str = "log-edge";
+/// A session leaves this file. The log then keeps all that no snapshot covers, since the game would be lost without.
+#[doc(hidden)]
+pub const HAS_GAME: &str = "has-game";
 const IDENTITY: &str = "identity";
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
     path: PathBuf,
     stamps: Option<Stamps>,
+    /// The position of the world's newest, once the peer runs.
+    pub sealed_snapshot: Option<Position>,
     _lock: File,
 }
 
@@ -92,7 +97,9 @@ impl DataDir {
         let needs_file = |lock: &Result<File, TryLockError>| matches!(lock, Err(TryLockError::Error(it)) if it.raw_os_error() == Some(BAD_DESCRIPTOR));
         let lock = cfg!(unix).then(|| take(File::open(path))).filter(|it| !needs_file(it));
         match lock.unwrap_or_else(|| take(File::create(path.join("lock")))) {
-            Ok(lock) => Ok(Self { path: path.to_owned(), stamps: None, _lock: lock }),
+            Ok(lock) => {
+                Ok(Self { path: path.to_owned(), stamps: None, sealed_snapshot: None, _lock: lock })
+            }
             Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(FileError::at(path)(error).into()),
         }
@@ -112,6 +119,8 @@ impl DataDir {
     /// [Trims](Log::trim) the log, and keeps its edge. That is not worth a sync, nor stopping for: without it, a
     /// reader at one position may be asked to load a snapshot.
     pub fn trim(&self, log: &mut Log, snapshot: Option<Position>) -> Result<(), LogError> {
+        let covered = snapshot.max(self.sealed_snapshot).unwrap_or_default();
+        log.kept_after = self.path.join(HAS_GAME).exists().then_some(covered);
         let before = log.edge;
         log.trim(snapshot)?;
         if let Some(edge) = log.edge.filter(|_| log.edge != before) {
@@ -165,6 +174,16 @@ impl DataDir {
         let has_log = !recovered.is_empty();
         let progress = has_log.then(|| log.progress());
         let (mut provenance, usage) = (evidence.judge(progress), evidence.usage(progress));
+        if let Some((end, synced)) = progress.zip(evidence.own.map(|it| it.progress))
+            && end != synced
+            && synced.includes(end)
+        {
+            tracing::warn!(
+                "the log ends in segment {} at byte {}, and more had been synced, so it is damaged or is an old copy",
+                end.segment,
+                end.bytes
+            );
+        }
         // Runs that went on from one backup unnoticed have one lineage.
         let mut last_event = EventMark::default();
         for stamp in evidence.all().filter(|_| !options.trust_folder) {
@@ -226,6 +245,14 @@ impl DataDir {
     pub fn snapshot_store(&self, recovered: &[Record]) -> Result<SnapshotStore, FileError> {
         let listed = recovered.iter().rev().find_map(Record::snapshots).unwrap_or_default();
         SnapshotStore::open(self.path.join("snapshots"), listed)
+    }
+
+    /// Reads the small files that a start needs, as far as they are there.
+    pub fn check_files(&self) -> Result<(), FileError> {
+        for path in [IDENTITY, VOTE_KEY, "world-id"].map(|name| self.path.join(name)) {
+            is_present(&path)?.then(|| read_key(&path)).transpose()?;
+        }
+        self.doubts().and(self.certificate()).map(drop)
     }
 
     /// The certificate that was put here, if any.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
     AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
-    Recovery, Revocation, Roll, Time, Validity, World,
+    Recovery, Revocation, Roll, Roots, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -82,6 +82,8 @@ pub fn describe_recovery(roll: &Roll) -> String {
         .into(),
         "- If they are running behind a network cut, it is also all that they go on to deliver."
             .into(),
+        "- The same goes for bans and changes of the settings. Repeat any that this peer lacks."
+            .into(),
     ];
     if roll.latest_history != roll.history {
         lines.push(
@@ -117,7 +119,13 @@ impl Node {
 
     /// What shows other players' games this player's account, if its certificate names one.
     pub fn account_proof(&self) -> Option<AccountProof> {
-        self.state.account
+        self.certificate()?.account
+    }
+
+    /// The certificate that this peer was started with.
+    #[doc(hidden)]
+    pub fn certificate(&self) -> Option<Certificate> {
+        self.state.certificate
     }
 
     /// Asks every member how far its history goes and whether it can vote, and fetches the longest
@@ -217,7 +225,7 @@ pub(crate) struct Standing {
     gate: SharedGate,
     founding: SharedFounding,
     me: (PeerId, Option<Validity>),
-    /// The keys whose word it takes on that: its player's contacts.
+    /// The keys whose word it takes on that, besides the lasting contacts': its player's contacts.
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
@@ -234,8 +242,8 @@ impl Standing {
         Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
-    /// Passes the core's gate and founding on to the transport. Returns whether the gate has just shut on this peer.
-    pub fn follow(&mut self, peer: &Peer) -> bool {
+    /// Passes the core's gate and founding on to the transport.
+    pub fn follow(&mut self, peer: &Peer) {
         if let Some(founding) = peer.founding() {
             self.founding.get_or_init(|| founding);
         }
@@ -244,7 +252,6 @@ impl Standing {
         let is_final = |why: &Barred| *why == Barred::Revoked || peer.is_dismissed();
         self.barred = before.or(gate.standing(self.me.0, self.me.1).err().filter(is_final));
         *lock(&self.gate) = gate;
-        self.barred != before
     }
 
     pub fn spoken_to(&mut self) {
@@ -252,11 +259,11 @@ impl Standing {
     }
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
-    pub fn turned_away(&mut self, by: PeerId, why: Barred) -> Result<(), Stopped> {
+    pub fn turned_away(&mut self, by: PeerId, why: Barred, roots: &Roots) -> Result<(), Stopped> {
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
         }
-        if !self.believed.contains(&by) {
+        if !self.believed.contains(&by) && roots.lasting_contacts.iter().all(|it| it.id != by) {
             return Ok(());
         }
         let since = self.shunned_since.get_or_insert_with(Instant::now);
