@@ -78,16 +78,14 @@ pub struct Descent {
     small_groups: BTreeSet<Vec<ShortId>>,
     /// The pin's trustees. Liars could seat any later name under a key of their own.
     pinned: Vec<Trustee>,
-    /// Those of them who have signed their own way out of a small set of trustees, and have not sat since.
-    departed: BTreeSet<ShortId>,
     /// The checkpoints before some round, once it has reached trustees that are said to sit.
     end: Option<(Round, Vec<CheckpointId>)>,
 }
 
 impl Descent {
     pub fn new(pin: Pin) -> Self {
-        let (path, history, small_groups, pinned, departed, end) = Default::default();
-        Self { pin, path, history, fewest: usize::MAX, small_groups, pinned, departed, end }
+        let (path, history, small_groups, pinned, end) = Default::default();
+        Self { pin, path, history, fewest: usize::MAX, small_groups, pinned, end }
     }
 
     /// The round of the trustees with which the next page must begin.
@@ -124,7 +122,6 @@ impl Descent {
                     let claim = Claim::Successors(trustees.clone());
                     holds(is_known(step) || is_signed(last, &claim, signed))?;
                     next.note_signers(last, signed);
-                    next.note_departures(last, signed, trustees);
                 }
                 Warrant::Recovery(recovery) => {
                     holds(Trustees::of_recovery(recovery).is_some_and(|it| it.mark() == mark))?;
@@ -173,20 +170,6 @@ impl Descent {
             let ids = signers.iter().map(|&it| trustees.members[usize::from(it)].id);
             self.small_groups.insert(BTreeSet::from_iter(ids).into_iter().collect());
         }
-    }
-
-    fn note_departures(&mut self, trustees: &Trustees, signed: &Signed, successors: &Trustees) {
-        if trustees.takes_resignations() {
-            let places = signed.resigned.iter().flatten().chain(&signed.signers);
-            let signers = places.map(|&it| &trustees.members[usize::from(it)]);
-            self.departed.extend(signers.filter(|it| self.pinned.contains(it)).map(|it| it.id));
-        }
-        successors.members.iter().for_each(|it| _ = self.departed.remove(&it.id));
-    }
-
-    /// Whether a peer's own signature shows that it left on the way. It may have come back in another history.
-    pub fn shows_departure(&self, peer: PeerId) -> bool {
-        self.departed.contains(&prefix(&peer.0))
     }
 
     /// Whether a peer is one of the pin's trustees.

@@ -134,6 +134,7 @@ impl Ledger {
         self.index_councils()?;
         self.gate.follow(self.version());
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.time.max(self.hurry_to.0).max(self.heard.0) < 1 << 40
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()

@@ -302,32 +302,3 @@ fn print_what_a_handover_of_a_large_world_takes() {
     let (took, saved) = (began.elapsed(), town.archive.take_unsaved().0);
     println!("{steps} handovers, each {} bytes and {:?}", saved[1].1.len(), took / steps as u32);
 }
-
-/// Nothing but the pin binds a trustee's name to its key.
-#[test]
-fn liars_cannot_show_a_departure_by_seating_a_name_under_their_own_key() {
-    let (town, victim) = (Town::of(5, Scheme::Insecure), identity(4).id());
-    let (world, scheme) = (&town.ledger.world, town.scheme);
-    let secrets = [0, 1, 2].map(|it| *identity(it).vote_secret().unwrap());
-    let hand_over = |last: &Trustees, id| {
-        let members = vec![Trustee::new(id, &scheme.key(&secrets[0]))];
-        let next = Trustees::first(last.since + 1, last.history, [0; 32], members);
-        let trustees = Arc::new(Trustees { previous: last.mark().hash, ..next });
-        let message = Claim::Successors(trustees.clone()).message(world, &last.mark().hash);
-        let sign = |(place, member): (u16, &Trustee)| {
-            let secret = secrets.iter().find(|it| scheme.key(it) == member.key)?;
-            Some((place, scheme.sign(secret, &message)))
-        };
-        let (signers, votes): (_, Vec<_>) = (0..).zip(&last.members).filter_map(sign).unzip();
-        let signature = scheme.sum(votes.into_iter()).unwrap();
-        let signed = Signed { signers, resigned: Default::default(), signature };
-        Step { trustees, warrant: Warrant::Handover(signed) }
-    };
-    let trustees = town.ledger.trusteeship.sitting().unwrap().clone();
-    let seated = hand_over(&trustees, victim);
-    let gone = hand_over(&seated.trustees, identity(0).id());
-    let steps = vec![Step { trustees, warrant: Warrant::None }, seated, gone];
-    let mut descent = Descent::new(town.pin());
-    town.take(&mut descent, &pack(&Page { steps, end: None })).unwrap();
-    assert!(!descent.shows_departure(victim));
-}

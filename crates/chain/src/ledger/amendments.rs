@@ -3,12 +3,19 @@
 use std::sync::Arc;
 
 use super::{Ledger, Limits};
-use crate::types::{Amendment, Date, PeerId};
+use crate::types::{Amendment, Date, PeerId, World};
 
 impl Ledger {
     /// How many times the owner has changed the settings.
     pub fn revision(&self) -> u32 {
         self.amendment.as_ref().map_or(0, |it| it.settings.revision)
+    }
+
+    /// Whether it has the rounds and the capacity that the owner has given `world`. Bounds on memory follow from those.
+    pub fn has_limits_of(&self, world: &World) -> bool {
+        let amended = self.amendment.as_ref().map(|it| Limits::with(&it.settings, world.round_ms));
+        let capacity = amended.unwrap_or_else(|| Limits::of(world)).capacity_per_round;
+        (self.gate.round_ms, self.limits.capacity_per_round) == (world.round_ms, capacity)
     }
 
     /// Whether a seat that cannot check its log must say so. Setting `rollbacks` ends that only once the councils

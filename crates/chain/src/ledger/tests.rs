@@ -85,6 +85,15 @@ fn a_ledger_that_has_every_optional_part_is_read_back() {
 }
 
 #[test]
+fn a_checkpoint_whose_time_or_capacity_would_overflow_is_refused() {
+    let mut ledger = founded(LedgerVersion::NEWEST, 1);
+    assert!(ledger.has_limits_of(&world()) && ledger.clone().validated().is_ok());
+    (ledger.time, ledger.limits.capacity_per_round) = (u64::MAX, u64::MAX);
+    assert!(!ledger.has_limits_of(&world()));
+    assert!(ledger.validated().is_err());
+}
+
+#[test]
 fn a_world_moves_on_a_whole_term_after_four_voters_in_five_know_the_next_version() {
     let mut ledger = founded(LedgerVersion::V0, 10);
     (0..8).for_each(|member| publish(&mut ledger, member, SPEAKS));

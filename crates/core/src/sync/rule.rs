@@ -22,9 +22,8 @@ pub(super) const HEAD_START: Duration = Duration::from_millis(500);
 /// How long the others have to object, after the first answer: to what [many keys](FIRM_KEYS) have signed, and to
 /// the rest. The first is a handshake and a question across the globe, and the second allows for losses.
 const OBJECTIONS: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(3));
-/// How long silent lasting contacts have to object to what few keys have signed: if most have signed that they
-/// left, and otherwise. The first outlasts a restart of their daemons, and the second a reboot.
-const LASTING_CONTACTS: (Duration, Duration) = (Duration::from_secs(7), Duration::from_secs(60));
+/// How long silent lasting contacts have to object to what few keys have signed. It outlasts a reboot.
+const LASTING_CONTACTS: Duration = Duration::from_secs(60);
 /// How long one who objects has to show a rival proof.
 const RIVALS: Duration = Duration::from_secs(10);
 /// How long most of its witnesses can hold out against a ticket.
@@ -175,18 +174,9 @@ impl<'a> Rule<'a> {
         let listed = &self.roots.lasting_contacts;
         let agree = listed.iter().filter(|it| yes.contains(&it.id)).count();
         let are_most_with_it = self.standing.is_lasting && 2 * agree >= listed.len();
-        let has_left = |it: &&Contact| backing.way.is_some_and(|way| way.shows_departure(it.id));
-        // They leave at each restart too, so their word spares the minute only with one key to spare.
-        let have_left = keys > needed && 2 * listed.iter().filter(has_left).count() > listed.len();
         let objections = match (keys >= FIRM_KEYS, are_awaited) {
             (true, false) => OBJECTIONS.0,
-            (false, true) if !may_be_host && !are_most_with_it => {
-                if have_left {
-                    LASTING_CONTACTS.0
-                } else {
-                    LASTING_CONTACTS.1
-                }
-            }
+            (false, true) if !may_be_host && !are_most_with_it => LASTING_CONTACTS,
             _ => OBJECTIONS.1,
         };
         let is_outvoted = are_most(no, self.witnesses());

@@ -59,13 +59,16 @@ fn use_the_ticket(village: &mut Village) {
 
 #[test]
 fn a_ticket_works_while_one_peer_that_it_names_runs_even_if_the_lasting_contacts_are_gone() {
-    for lasting_contacts in [vec![], vec![HOST], vec![0, 1, 2]] {
+    // Those that the owner has listed first have their minute, even if they have signed that they left.
+    for (lasting_contacts, wait) in [(vec![], 0.0), (vec![HOST], 0.0), (vec![0, 1, 2], 60.0)] {
         let mut village = much_later();
         village.kill(SURVIVOR);
         village.start(SURVIVOR, 5);
         village.lasting_contacts = lasting_contacts;
         use_the_ticket(&mut village);
         village.cut.extend((5..8).map(|it| (it, HOLDER)));
+        village.run(wait);
+        assert_eq!(lost_gaps(&village, HOLDER).len(), 0);
         village.run(10.0);
         assert_eq!(lost_gaps(&village, HOLDER).len(), 1);
         village.cut.clear();
@@ -75,7 +78,7 @@ fn a_ticket_works_while_one_peer_that_it_names_runs_even_if_the_lasting_contacts
 
 /// Liars can evict whom they like in a history that they make up.
 #[test]
-fn lasting_contacts_have_their_minute_unless_most_have_signed_that_they_left() {
+fn lasting_contacts_have_their_minute_however_they_went() {
     for (leavers, came_back) in [(0, false), (1, false), (3, true)] {
         let mut village = Village::with_settings(4, |it| _ = it.followers.insert(SURVIVOR));
         issue_ticket(&mut village, 1, HOLDER);

@@ -1,0 +1,13 @@
+# 2405. A confirmed ban did nothing
+
+**How it showed.** An independent model that checked the remaining promises found it, on real daemons. The player's certificate was signed on a clock that was an hour or a year ahead. `world ban` succeeded, and the player kept its seat.
+
+**Cause.** A ban voids certificates up to its own date, and success meant only that it was sealed.
+
+**Fix.** A peer refuses a ban that would leave the player in, before it publishes that and again once it is sealed. The refusal has the certificate's date, and the command and `Node::ban` sign through it.
+For a player who is away, that is the latest date that the ledger has seen, if the peer's clock shows it to be ahead. The ban of the only voter is refused too.
+Having the ledger void whatever certificate a member holds was not built: anyone with an old, unused ban could then undo a later certificate.
+
+**Tests.** `a_ban_is_refused_until…` and `the_only_voter_cannot_be_banned` in [`dates.rs`](../crates/core/tests/stories/dates.rs).
+
+**Cost.** Such a ban can be lifted only once that date has come. A certificate that is dated ahead and was never shown cannot be told from a later one.

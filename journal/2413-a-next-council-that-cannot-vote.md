@@ -1,0 +1,21 @@
+# 2413. Leaves, bans and settings handed the world to councils that could not vote
+
+**How it showed.** Independent models that tested the core and the operator's tools found five ways on real daemons. A running world stopped when:
+
+- two friends quit just after the third had come back without its vote key;
+- one quit while another's disk had stalled, or its downlink had died;
+- two seats of a drawn council quit after three had crashed;
+- the owner banned a member just after another had crashed;
+- the owner raised the share of liars just after two of five had crashed.
+
+**Cause.** Only leavers asked whether the rest could go on. They imitated the draw, and went by a flag that said only that a peer could publish.
+
+**Fix.** [One function](../crates/core/src/members/next_council.rs) runs the ledger's own succession on a copy, and counts the able seats. Leaves, bans and amendments wait for it.
+A peer with no key or a stalled disk no longer says that it serves, and the latter names only its synced head and answers no accusation.
+Among up to 48 voters, everyone accuses a seat whose head stands still as if it were silent. The waiting peer's own accusations would not do, since among nine it takes three.
+
+**Tests.** [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs) disables as many seats as worlds of three, five and nine can spare, in three ways, and takes each step.
+
+**Cost.** A ban can take up to 250 rounds, after which it is published anyway, so that no seat can put it off for ever. A seat whose disk stalls for over 15 s or so is evicted, and joins again.
+
+**What is left.** An expiry is nobody's choice, and does not wait. Among over 48 voters, neither does a ban.
