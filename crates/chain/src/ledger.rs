@@ -9,6 +9,7 @@ mod amendments;
 mod authentic;
 mod clients;
 mod encoding;
+mod foresight;
 mod founding;
 mod handovers;
 mod sequel;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::authentic::{Authentic, clients_events_in};
+pub use self::foresight::Foreseen;
 pub use self::sequel::Ending;
 use crate::block::{Block, chained, counting};
 use crate::carried::carried_in;
@@ -130,7 +132,9 @@ impl Ledger {
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;
         self.index_councils()?;
+        self.gate.follow(self.version());
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.time.max(self.hurry_to.0).max(self.heard.0) < 1 << 40
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()
@@ -395,7 +399,7 @@ impl Ledger {
             self.count_clocks();
             self.gate.pass_milestone();
         }
-        if is_milestone(round) && self.gate.is_certified() {
+        if is_milestone(round) && self.gate.may_bar_members() {
             Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
         }
         if self.roster.is_untidy(round) {
@@ -452,12 +456,13 @@ impl Ledger {
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
         // Nor in those that clocks jumped over.
         let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
-        let roster = Arc::make_mut(&mut self.roster);
+        let (version, roster) = (self.version(), Arc::make_mut(&mut self.roster));
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
         self.succession.count(roster, self.head, evicted);
-        let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
+        let council =
+            self.succession.next(roster, &self.terms[1].council, (self.head, &self.chain), version);
         let is_new = !council.checks_like(&self.terms[1].council);
         // The anchors of a recovery's own terms differ too, even if the same seats sit on.
         if is_new || self.terms[1].anchor.recovered != self.recovered() {

@@ -321,3 +321,19 @@ fn tickets_hand_on_whether_a_lone_lasting_contact_is_the_owners_or_only_the_host
         assert_eq!(file.to_text().contains("has_owners_list = true"), is_listed);
     }
 }
+
+#[test]
+fn a_host_renews_a_certificate_that_ends_soon_or_is_dated_ahead_although_its_world_began_open() {
+    let [dir] = dirs();
+    let world = host(&dir).unwrap().world.world;
+    let owner = OwnerKey::load(&WorldFile::owner_key_path(&dir.path().join(WORLD_FILE))).unwrap();
+    let (me, path) = (peer_id(dir.path()).unwrap(), dir.path().join("certificate"));
+    let ending = owner.certify(&world, me, PATIENCE);
+    let next_year = ending.validity.issued + MAX_CERTIFICATE_LIFE;
+    for old in [ending, Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE)] {
+        std::fs::write(&path, old.to_string()).unwrap();
+        host(&dir).unwrap();
+        let new: Certificate = std::fs::read_to_string(&path).unwrap().trim().parse().unwrap();
+        assert!(new.validity.issued < next_year && next_year <= new.validity.expires);
+    }
+}
