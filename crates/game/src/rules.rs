@@ -73,11 +73,19 @@ pub trait Versions: Clone + Serialize {
     fn newest(&self) -> Option<&Self::Newest>;
 }
 
-/// Gives a rule a context with its own type of timer.
-fn with_context<T: Serialize, U>(at: &mut Occasion, rule: impl FnOnce(&mut Context<T>) -> U) -> U {
+/// Gives a rule a context with its own type of timer. It panics, which undoes the rule, if a timer could never fire.
+fn with_context<T: Serialize + DeserializeOwned, U>(
+    at: &mut Occasion,
+    rule: impl FnOnce(&mut Context<T>) -> U,
+) -> U {
     let mut ctx = at.fresh();
     let result = rule(&mut ctx);
-    let json = |timer| serde_json::to_vec(&timer).expect("a timer has JSON").into();
+    let json = |timer| {
+        let json = serde_json::to_vec(&timer).expect("a timer has JSON");
+        serde_json::from_slice::<T>(&json)
+            .expect("a timer's JSON can be read, so it has no infinity or NaN");
+        json.into()
+    };
     at.timers.extend(ctx.timers.into_iter().map(|(wish, timer)| (wish, json(timer))));
     at.told = ctx.told;
     result

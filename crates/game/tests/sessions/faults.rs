@@ -75,9 +75,7 @@ fn an_outbox_that_is_restored_or_lost_doubles_no_move_and_swallows_none() {
 
 #[test]
 fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
-    let mut world = World::hosted();
-    (world.file.world.publisher_bytes_per_s, world.file.world.capacity_bytes_per_s) =
-        (4_000_000, 8_000_000);
+    let world = World::busy();
     let mut ann: Player = world.start("ann", None);
     let mut bob: Player = world.start("bob", Some(ann.node()));
     until!(ann, bob => bob.game.is_ready());
@@ -133,4 +131,53 @@ fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
         [(ann.account(), vec![2]), (bob.account(), vec![1, 3])].into()
     );
     assert_eq!(ann.game.state(), bob.game.state());
+}
+
+#[test]
+fn a_backup_of_a_move_that_was_made_before_the_session_was_ready_does_not_double_it() {
+    let world = World::new();
+    let mut ann: Player = world.start("ann", None);
+    ann.pay([1]);
+    ann.game.flush().unwrap();
+    let (path, backup) = (outbox_of(&ann), fs::read(outbox_of(&ann)).unwrap());
+    until!(ann => ann.game.unsettled() == 0);
+    ann.crash();
+    fs::write(&path, backup).unwrap();
+    let mut ann: Player = world.start("ann", None);
+    ann.pay([2]);
+    until!(ann => ann.game.unsettled() == 0);
+    assert_eq!(ann.game.state().paid[&ann.account()], [1, 2]);
+}
+
+#[test]
+fn an_outcome_comes_again_unless_the_game_has_come_back_from_it() {
+    let world = World::new();
+    let mut ann: Player = world.start("ann", None);
+    ann.game.play(&Move::Steal).unwrap();
+    until!(ann => ann.outcomes().len() == 1);
+    let (path, at_the_crash) = (outbox_of(&ann), fs::read(outbox_of(&ann)).unwrap());
+    ann.crash();
+    fs::write(&path, at_the_crash).unwrap();
+    for expected in [vec![Outcome::Illegal("no".into())], vec![]] {
+        let mut ann: Player = world.start("ann", None);
+        until!(ann => ann.news.contains(&News::Ready));
+        assert_eq!(ann.outcomes(), expected);
+        ann.crash();
+    }
+}
+
+#[test]
+fn a_move_of_one_world_has_no_turn_in_another() {
+    let (first, second) = (World::new(), World::new());
+    let mut ann: Player = first.start("ann", None);
+    ann.pay([1]);
+    let folder = second.dir.path().join("ann");
+    fs::create_dir(&folder).unwrap();
+    for file in [outbox_of(&ann), first.dir.path().join("ann/identity")] {
+        fs::copy(&file, folder.join(file.file_name().unwrap())).unwrap();
+    }
+    let mut ann: Player = second.start("ann", None);
+    ann.pay([2]);
+    until!(ann => ann.game.unsettled() == 0);
+    assert_eq!(ann.game.state().paid[&ann.account()], [2]);
 }

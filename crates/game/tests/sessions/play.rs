@@ -125,6 +125,41 @@ fn others_moves_are_predicted_as_they_arrive_and_only_for_a_game_that_asks() {
 }
 
 #[test]
+fn a_game_that_stops_asking_is_left_with_no_tentative_move() {
+    let mut world = World::new();
+    world.file.world.round_ms = 100;
+    let (mut ann, mut bob) = two(&world);
+    ann.game.show_tentative(true);
+    until!(ann, bob => (bob.pay([1]), tally(&ann.news).0 > 0).1);
+    ann.game.show_tentative(false);
+    assert_eq!(ann.game.predicted().clone(), *ann.game.state());
+    until!(ann => tally(&ann.news).0 == 0);
+}
+
+#[test]
+fn a_commitment_outlasts_its_session_and_is_made_only_once() {
+    let world = World::new();
+    let mut ann: Player = world.start("ann", None);
+    ann.game.play(&Move::Auction(600_000)).unwrap();
+    until!(ann => ann.game.unsettled() == 0);
+    ann.node().stop().wait();
+    ann.game.commit("lot", b"70").unwrap();
+    drop(ann);
+    let mut ann: Player = world.start("ann", None);
+    until!(ann => ann.game.position().0 == 2);
+    ann.game.commit("lot", b"70").unwrap();
+    for coins in 1..=2 {
+        ann.pay([coins]);
+        until!(ann => ann.game.unsettled() == 0);
+    }
+    let mut stream = ann.node().subscribe(murmuration::Position(2));
+    while stream.position() < ann.game.position() {
+        let item = stream.next_timeout(Duration::from_secs(60)).unwrap().unwrap();
+        assert!(!matches!(item, murmuration::Delivery::Event(it) if it.payload[0] == 0xff));
+    }
+}
+
+#[test]
 fn two_devices_play_as_the_account_that_their_certificates_name() {
     let mut world = World::new();
     (world.file.world.certified, world.file.world.presence) = (true, true);

@@ -37,6 +37,14 @@ impl World {
         world
     }
 
+    /// A hosted world whose logs turn over in seconds.
+    pub fn busy() -> Self {
+        let mut world = Self::hosted();
+        (world.file.world.publisher_bytes_per_s, world.file.world.capacity_bytes_per_s) =
+            (4_000_000, 8_000_000);
+        world
+    }
+
     pub fn start<G: Versions>(&self, name: &str, contact: Option<&Node>) -> Player<G> {
         Player::new(Node::start(self.options(name, contact)).unwrap())
     }
