@@ -75,7 +75,7 @@ impl Engine {
                 if let Some(number) = self.calls.remove(&ticket) {
                     let first =
                         std::mem::take(&mut self.calls).into_values().fold(number, u64::min);
-                    self.player.send_again(first);
+                    self.player.send_all_again(first);
                     self.send_at = self.send_at.map(|_| now + RETRY);
                 }
             }
@@ -232,7 +232,9 @@ impl Engine {
             match client.publish(now, self.player.post(payload), None) {
                 Ok(ticket) => drop(self.calls.insert(ticket, number)),
                 Err(_) => {
-                    return self.player.send_again(events.map(|it| it.0).fold(number, u64::min));
+                    return self
+                        .player
+                        .send_all_again(events.map(|it| it.0).fold(number, u64::min));
                 }
             }
         }

@@ -24,7 +24,7 @@ use crate::player::{Player, Secrets};
 use crate::record::TimerId;
 use crate::replica::{first_version, migration_failed};
 use crate::restore::{self, Found, Saver};
-use crate::sender::Sender;
+use crate::sender::{Sender, pass_on_bans};
 use crate::signal::Signal;
 use crate::tentative::Guesses;
 use crate::topics::OtherTopics;
@@ -193,7 +193,7 @@ impl Engine {
         let time = self.time();
         let Source::Stream(reading) = &mut self.source else { return };
         for event in self.player.take_showdown_events(time) {
-            self.node.publish_for_showdown(self.player.replica.topic.clone(), event);
+            self.node.insist_on(self.player.replica.topic.clone(), event);
         }
         let Player { replica, outbox, .. } = &self.player;
         reading.followed.retain(|it| replica.record.bids.contains_key(it));
@@ -305,6 +305,8 @@ impl Engine {
             self.saver.queue.push_back((position.into(), Bytes::new()));
             (reading.compared, reading.disputed) = (position, Some(position));
         }
+        let replicas = self.topics.replicas().chain([&mut self.player.replica]);
+        pass_on_bans(&self.node, status.members, replicas.map(|it| &*it));
     }
 
     /// Sends moves, and shows the others', while the peer is live and the game has caught up with it.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use murmuration_chain::types::{
-    AccountProof, Certificate, Identity, MAX_PAYLOAD_BYTES, Signature, World,
+    AccountProof, Certificate, Identity, MAX_PAYLOAD_BYTES, Revocation, Signature, World,
 };
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub(crate) enum Body {
     Account(Box<AccountProof>),
     /// The same for the second edition, in which a later certificate overrules an earlier one.
     Certificate(Box<(Certificate, Option<AccountProof>)>),
+    /// The owner's ban of a key that has an account, in the second edition. Any player may pass it on.
+    Ban(Box<Revocation>),
 }
 
 /// A move's place among its player's moves.

@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `envelope`, `turns`, `bids`, `record`, `replica` | What every peer computes alike from the stream |
+//! | `envelope`, `turns`, `bids`, `accounts`, `record`, `replica` | What every peer computes alike from the stream |
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
 //! | `player` | One player's side of a game, on a member or on a client |
 //! | `engine`, `restore` | Keeping that in step with a member |
@@ -20,6 +20,7 @@
 
 #![forbid(unsafe_code)]
 
+mod accounts;
 mod bids;
 mod check;
 mod client;
@@ -50,6 +51,8 @@ pub mod shell;
 mod signal;
 #[cfg(feature = "member")]
 mod tentative;
+#[cfg(test)]
+mod tests;
 #[cfg(feature = "member")]
 mod topics;
 mod turns;

@@ -17,8 +17,8 @@ pub enum Outcome {
     Taken,
     /// It changed nothing, for this reason.
     Illegal(String),
-    /// It was settled earlier, and the outcome is no longer known. That takes a restored backup of the
-    /// folder, or a power cut just after the outcome came.
+    /// It may have had its turn, and the world no longer knows, so it is not sent again. That takes an old copy of
+    /// the outbox, such as a restored backup, or one that stayed closed for many sessions of its key.
     Forgotten,
 }
 

@@ -133,7 +133,7 @@ impl Player {
 
     /// Whether no game of the first edition alone can be reading.
     fn may_use_second_edition(&self) -> bool {
-        self.ledger_version > LedgerVersion::V1 || self.replica.record.is_second_edition
+        self.ledger_version >= LedgerVersion::V2 || self.replica.record.is_second_edition
     }
 
     fn marked(&self, payload: Bytes) -> Bytes {
@@ -144,22 +144,24 @@ impl Player {
     /// What the world must be shown before the player's moves count for its account.
     fn unshown_account(&self) -> Option<Body> {
         let (certificate, record) = (self.certificate.as_ref()?, &self.replica.record);
-        if record.accounts.get(&self.id) == certificate.account.map(|_| &self.account) {
-            None
-        } else if self.may_use_second_edition() {
-            Some(Body::Certificate((*certificate, certificate.account).into()))
-        } else {
-            certificate.account.map(|it| Body::Account(it.into()))
+        let name = record.accounts.get(&self.id).filter(|_| !record.has_void_account(self.id));
+        let differs = name != certificate.account.map(|_| &self.account);
+        if !self.may_use_second_edition() {
+            return certificate.account.filter(|_| differs).map(|it| Body::Account(it.into()));
         }
+        // Without a renewal's date, anyone could void the account with a ban that the renewal has lifted.
+        let is_renewed = name.is_some() && record.is_news(self.id, certificate.into());
+        (differs || is_renewed)
+            .then(|| Body::Certificate((*certificate, certificate.account).into()))
     }
 
-    /// Fails if the world would never count the player's moves for its account.
+    /// Fails if the world would never count the player's moves for its account. A ban is for its peer to report.
     pub fn check_account(&self) -> Result<(), GameError> {
-        let issued = self.certificate.as_ref().map(|it| &it.validity.issued);
-        if issued <= self.replica.record.certified.get(&self.id) && self.unshown_account().is_some()
-        {
+        let last = self.replica.record.standings.get(&self.id).filter(|it| !it.is_ban);
+        let is_old = |it: &Certificate| last.is_some_and(|last| it.validity.issued <= last.issued);
+        if self.certificate.as_ref().is_some_and(is_old) && self.unshown_account().is_some() {
             return Err(GameError::bad_request(
-                "this key has played with a later certificate, for another account; use that one",
+                "a later certificate has changed this key's account; use its newest certificate",
             ));
         }
         Ok(())
@@ -194,9 +196,15 @@ impl Player {
         self.sent.showdown_events.difference(&sent).cloned().collect()
     }
 
-    /// The moves from this number on, and all other events, may not have been accepted.
+    /// The moves from this number on, and the account, may not have been accepted.
     pub fn send_again(&mut self, from: u64) {
-        self.sent = Sent { moves_before: self.sent.moves_before.min(from), ..Sent::default() };
+        (self.sent.moves_before, self.sent.account) = (self.sent.moves_before.min(from), false);
+    }
+
+    /// Nor may its commitments and keys.
+    pub fn send_all_again(&mut self, from: u64) {
+        self.send_again(from);
+        self.sent.showdown_events.clear();
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
@@ -284,7 +292,7 @@ impl Player {
 
     /// The game has caught up with the world.
     pub fn become_ready(&mut self) {
-        self.send_again(0);
+        self.send_all_again(0);
         self.replica.news.push_back(News::Ready);
     }
 }

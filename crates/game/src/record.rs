@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Date, PeerId, Position};
+use murmuration_chain::types::{Certificate, Date, PeerId, Position, Revocation};
 use murmuration_client::showdown::Showdown;
 use serde::{Deserialize, Serialize};
 
@@ -49,14 +49,21 @@ pub(crate) struct Record {
     pub players: BTreeMap<PeerId, Turns>,
     /// The keys whose accounts have names.
     pub accounts: BTreeMap<PeerId, String>,
-    /// When the last certificate that each key has shown was issued.
+    /// The owner's latest word on each key that has had an account.
     #[serde(skip)]
-    pub certified: BTreeMap<PeerId, Date>,
+    pub standings: BTreeMap<PeerId, Standing>,
     /// Those of each open showdown, by the timer that ends it.
     #[serde(skip)]
     pub bids: BTreeMap<TimerId, Bids>,
     #[serde(skip)]
     since_snapshot: SinceSnapshot,
+}
+
+/// A certificate's date, or a ban's. Of two, the greater counts.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub issued: Date,
+    pub is_ban: bool,
 }
 
 #[derive(Default)]
@@ -74,6 +81,18 @@ pub(crate) struct Timer {
     showdown: Option<(Terms, Position)>,
 }
 
+impl From<&Certificate> for Standing {
+    fn from(it: &Certificate) -> Self {
+        Self { issued: it.validity.issued, is_ban: false }
+    }
+}
+
+impl From<&Revocation> for Standing {
+    fn from(it: &Revocation) -> Self {
+        Self { issued: it.issued, is_ban: true }
+    }
+}
+
 impl Record {
     pub fn new(version: u32) -> Self {
         Self { version, ..Self::default() }
@@ -87,6 +106,22 @@ impl Record {
 
     pub fn account(&self, player: PeerId) -> String {
         self.accounts.get(&player).cloned().unwrap_or_else(|| player.to_string())
+    }
+
+    /// Whether a ban has voided the account that this key still has.
+    pub fn has_void_account(&self, player: PeerId) -> bool {
+        self.standings.get(&player).is_some_and(|it| it.is_ban)
+            && self.accounts.contains_key(&player)
+    }
+
+    /// Whether a certificate or a ban of this key is later than all that the game has been shown.
+    pub fn is_news(&self, player: PeerId, standing: Standing) -> bool {
+        self.standings.get(&player).is_none_or(|it| *it < standing)
+    }
+
+    /// Whether a ban would void an account.
+    pub fn needs(&self, ban: &Revocation) -> bool {
+        self.accounts.contains_key(&ban.player) && self.is_news(ban.player, ban.into())
     }
 
     /// The number of a player's last move, or zero.
@@ -141,7 +176,7 @@ impl Record {
     pub fn encode(&self) -> Vec<u8> {
         let bytes = if self.is_second_edition {
             let runs = Vec::from_iter(self.players.values().map(|it| &it.runs));
-            let more = (self.version, runs, &self.certified, &self.bids);
+            let more = (self.version, runs, &self.standings, &self.bids);
             postcard::to_extend(&(SECOND_EDITION, self, more), PREFIX.to_vec())
         } else {
             postcard::to_extend(&(self.version, self), PREFIX.to_vec())
@@ -155,7 +190,7 @@ impl Record {
         (record.version, record.is_second_edition) = (version, version == SECOND_EDITION);
         if record.is_second_edition {
             let runs: Vec<_>;
-            ((record.version, runs, record.certified, record.bids), rest) =
+            ((record.version, runs, record.standings, record.bids), rest) =
                 postcard::take_from_bytes(rest).ok()?;
             record.players.values_mut().zip(runs).for_each(|(turns, runs)| turns.runs = runs);
         } else {

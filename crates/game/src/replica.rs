@@ -4,11 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::gate::Gate;
 use murmuration_chain::topics::Sections;
-use murmuration_chain::types::{
-    AccountProof, Certificate, Event, PeerId, Position, Signature, Topic, World,
-};
+use murmuration_chain::types::{Event, PeerId, Position, Signature, Topic, World};
 use murmuration_client::Presence;
 use murmuration_client::showdown::{Revealed, SHOWDOWN_PREFIX, Tally};
 
@@ -196,6 +193,9 @@ impl Replica {
     ) -> Result<(), GameError> {
         self.record.pass(it.position, time_ms, 0);
         self.record.players.entry(it.peer).or_default();
+        if it.joined && self.record.has_void_account(it.peer) {
+            self.record.accounts.remove(&it.peer);
+        }
         self.greet(host, it.peer, it.joined)?;
         self.take_snapshot(host, false)
     }
@@ -220,11 +220,18 @@ impl Replica {
         }
         self.count(event, Duration::from_millis(time_ms));
         let (player, version) = (event.id.broadcaster, self.record.version);
+        let content = unwrap(&event.payload);
+        if let (true, Some((_, Body::Ban(ban)))) = (self.record.is_second_edition, &content) {
+            self.ban(ban);
+            return self.take_snapshot(host, false);
+        } else if self.record.has_void_account(player) {
+            self.rename(host, player, None)?;
+        }
         if self.is_stranger(player) {
             self.record.players.entry(player).or_default();
             self.greet(host, player, true)?;
         }
-        if let Some((turn, body)) = unwrap(&event.payload)
+        if let Some((turn, body)) = content
             && turn.is_none_or(|turn| self.record.players.entry(player).or_default().admit(turn))
         {
             let outcome = match body {
@@ -233,7 +240,9 @@ impl Replica {
                 Body::Certificate(it) if self.record.is_second_edition => {
                     self.name(host, player, Some(&it.0), it.1.as_ref())?
                 }
-                Body::Certificate(_) => self.play(host, event, event.payload.clone())?,
+                Body::Certificate(_) | Body::Ban(_) => {
+                    self.play(host, event, event.payload.clone())?
+                }
                 Body::Activation(version, signature) => self.activate(host, version, &signature)?,
             };
             if let (Some(_), Outcome::Illegal(reason)) = (turn, outcome) {
@@ -266,7 +275,7 @@ impl Replica {
         Ok(outcome)
     }
 
-    fn greet(
+    pub fn greet(
         &mut self,
         host: &mut dyn Host,
         player: PeerId,
@@ -275,39 +284,6 @@ impl Replica {
         self.news.push_back(News::Presence { account: self.record.account(player), joined });
         let call = if joined { Call::Joined } else { Call::Left };
         self.run(host, self.occasion(Some(player)), &call).map(drop)
-    }
-
-    /// A key joins before it can show its account. So the rules see the old account leave, and the new one join.
-    fn name(
-        &mut self,
-        host: &mut dyn Host,
-        player: PeerId,
-        certificate: Option<&Certificate>,
-        proof: Option<&AccountProof>,
-    ) -> Result<Outcome, GameError> {
-        let name = proof.map(|it| it.account_of(&self.world, player).ok_or(())).transpose();
-        let validity = certificate.map(|it| Gate::new(&self.world).check(player, it)).transpose();
-        let (Ok(name), Ok(validity)) = (name, validity) else {
-            return Ok(Outcome::Illegal("the owner has not named that account".into()));
-        };
-        let issued = validity.map(|it| it.issued);
-        if self.record.certified.get(&player).is_some_and(|&last| issued <= Some(last)) {
-            return Ok(Outcome::Illegal("this key has shown a later certificate".into()));
-        }
-        self.record.certified.extend(issued.map(|it| (player, it)));
-        let account = name.map_or_else(|| player.to_string(), Into::into);
-        let has_news = self.world.presence && account != self.record.account(player);
-        if has_news {
-            self.greet(host, player, false)?;
-        }
-        match name {
-            Some(_) => self.record.accounts.insert(player, account),
-            None => self.record.accounts.remove(&player),
-        };
-        if has_news {
-            self.greet(host, player, true)?;
-        }
-        Ok(Outcome::Taken)
     }
 
     /// A migration that fails stops the game. Were it skipped, a mended game would replay this differently.

@@ -12,9 +12,28 @@ use murmuration::{Coded, Node, Pending, Publication, PublishError, Receipt, Topi
 
 use crate::envelope::{Body, Turn, unwrap, wrap};
 use crate::player::Player;
+use crate::replica::Replica;
 
 /// The least pause after a call that failed: one round of a usual world.
 const RETRY: Duration = Duration::from_millis(100);
+
+/// About so many members pass on a ban at each try, however large the world is.
+const MESSENGERS: u64 = 8;
+
+/// Shows the games any ban that takes an account from a key.
+pub(crate) fn pass_on_bans<'a>(
+    node: &Node,
+    members: usize,
+    games: impl Iterator<Item = &'a Replica>,
+) {
+    let dice = getrandom::u64().expect("the operating system provides random bytes");
+    let bans = if dice % members.max(1) as u64 <= MESSENGERS { node.bans() } else { Vec::new() };
+    for game in games.filter(|it| it.record.is_second_edition) {
+        for ban in bans.iter().filter(|it| game.record.needs(it)) {
+            node.insist_on(game.topic.clone(), wrap(Turn::ANY, &Body::Ban((*ban).into())));
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Sender {

@@ -103,9 +103,9 @@ impl Node {
         self.state.commitment_secret
     }
 
-    /// Publishes a commitment or a key until it is accepted, or the peer stops.
+    /// Publishes a payload until it is accepted, or the peer stops. Calls with the same payload make one event.
     #[doc(hidden)]
-    pub fn publish_for_showdown(&self, topic: Option<Topic>, payload: Bytes) {
+    pub fn insist_on(&self, topic: Option<Topic>, payload: Bytes) {
         self.state.runtime.spawn(insist(self.calls.clone(), topic, Some(payload)));
     }
 }

@@ -1,14 +1,9 @@
 use fastrand::Rng;
-use murmuration_chain::types::{
-    Event, EventId, Identity, LedgerVersion, Position, Timestamp, World,
-};
-use murmuration_client::Delivery;
+use murmuration_chain::types::{LedgerVersion, PeerId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::host::Host;
-use crate::native::Native;
-use crate::player::{Player, Secrets};
+use crate::tests::Device;
 use crate::turns::RUNS_KEPT;
 use crate::{Context, Illegal, Rules};
 
@@ -35,40 +30,29 @@ fn value(json: &[u8]) -> u32 {
 
 /// One session. All have the same key.
 struct Tab {
-    player: Player,
-    host: Native<List>,
+    game: Device<List>,
     outcomes: Vec<(u32, Outcome)>,
     turns: Vec<u32>,
 }
 
 impl Tab {
     fn open(stored: Option<&[u8]>, seed: u64, snapshot: Option<&Bytes>) -> Self {
-        let (id, outbox) = (Identity::from_secret([1; 32]).id(), Outbox::read(stored, seed));
-        let secrets = Secrets { lasting: [0; 32], random: [0; 32] };
-        let mut player =
-            Player::new((&World::new(id), None), (id, None), secrets, outbox.unwrap().0);
-        let mut host = Native::new(1, None).unwrap();
-        match snapshot {
-            Some(it) => player.replica.restore(&mut host, it).unwrap(),
-            None => player.replica.begin(&mut host, 1).unwrap(),
-        }
-        Self { player, host, outcomes: Vec::new(), turns: Vec::new() }
+        let game = Device::new(1, None, Outbox::read(stored, seed).unwrap().0, snapshot);
+        Self { game, outcomes: Vec::new(), turns: Vec::new() }
     }
 
     fn play(&mut self, value: u32) {
-        self.player.play(format!(r#"["p",{value}]"#).into()).unwrap();
+        self.game.player.play(format!(r#"["p",{value}]"#).into()).unwrap();
     }
 
     fn read(&mut self, log: &[Bytes]) {
-        let id = EventId { timestamp: Timestamp(0), broadcaster: self.player.id, sequence: 0 };
-        self.player.acknowledge();
-        self.player.settle();
-        while let Some(payload) = log.get(self.player.position().0 as usize).cloned() {
-            let event = Event { position: self.player.position() + 1, id, topic: None, payload };
-            self.player.apply(&mut self.host, 0, &Delivery::Event(event)).unwrap();
-            self.player.settle();
+        self.game.player.acknowledge();
+        self.game.player.settle();
+        while let Some(payload) = log.get(self.game.player.position().0 as usize).cloned() {
+            self.game.apply(PeerId([1; 32]), 0, payload);
+            self.game.player.settle();
         }
-        while let Some(news) = self.player.take_news() {
+        while let Some(news) = self.game.player.take_news() {
             match news {
                 News::Settled { json, outcome, .. } => self.outcomes.push((value(&json), outcome)),
                 News::Move { json, .. } => self.turns.push(value(&json)),
@@ -78,24 +62,20 @@ impl Tab {
     }
 
     fn send(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.player.settle();
-        self.player.take_envelopes().into_iter().map(|it| it.1)
+        self.game.player.settle();
+        self.game.player.take_envelopes().into_iter().map(|it| it.1)
     }
 
     fn finish(&mut self, log: &mut Vec<Bytes>) {
-        for _ in 0..=self.player.unsettled() {
+        for _ in 0..=self.game.player.unsettled() {
             self.read(log);
             log.extend(self.send());
         }
-        assert_eq!(self.player.unsettled(), 0);
+        assert_eq!(self.game.player.unsettled(), 0);
     }
 
     fn stored(&self) -> Vec<u8> {
-        self.player.outbox.encode()
-    }
-
-    fn snapshot(&mut self) -> Bytes {
-        [self.player.replica.record.encode(), self.host.save().unwrap()].concat().into()
+        self.game.player.outbox.encode()
     }
 }
 
@@ -104,14 +84,14 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
     let (mut rng, mut log, mut wire) = (Rng::with_seed(seed), Vec::new(), Vec::new());
     let mut judge = Tab::open(None, 0, None);
     let mut tabs = [(); 3].map(|()| Tab::open(None, rng.u64(..), None));
-    let (mut copies, mut snapshots) = (vec![judge.stored()], vec![judge.snapshot()]);
+    let (mut copies, mut snapshots) = (vec![judge.stored()], vec![judge.game.snapshot()]);
     let (mut outcomes, mut makers, mut sessions) = (Vec::new(), BTreeMap::new(), [0, 1, 2]);
     for step in 3..rng.u32(20..400) {
         let index = rng.usize(..3);
         let tab = &mut tabs[index];
         // A third of the worlds move to the second edition on the way.
         let has_moved = version == LedgerVersion::V1 && step > 100;
-        tab.player.ledger_version = if has_moved { LedgerVersion(2) } else { version };
+        tab.game.player.ledger_version = if has_moved { LedgerVersion::V2 } else { version };
         match rng.u8(..20) {
             0..4 => {
                 tab.play(step);
@@ -124,15 +104,15 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
                 rng.shuffle(&mut wire);
                 wire.pop();
                 wire.extend(rng.choice(&log).cloned());
-                tab.player.send_again(0);
+                tab.game.player.send_again(0);
             }
             16 => {
                 judge.read(&log);
-                snapshots.push(judge.snapshot());
+                snapshots.push(judge.game.snapshot());
             }
             17 => {
                 let other = Outbox::read(Some(rng.choice(&copies).unwrap()), 0).unwrap().0;
-                tab.player.outbox.merge(other);
+                tab.game.player.outbox.merge(other);
                 copies.push(tab.stored());
             }
             _ => {
@@ -147,11 +127,11 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
     log.append(&mut wire);
     let reopened = copies.iter().map(|it| Tab::open(Some(it), rng.u64(..), snapshots.last()));
     for mut tab in tabs.into_iter().chain(reopened) {
-        tab.player.ledger_version = version;
-        tab.player.send_again(0);
+        tab.game.player.ledger_version = version;
+        tab.game.player.send_again(0);
         tab.finish(&mut log);
         judge.read(&log);
-        assert_eq!(tab.snapshot(), judge.snapshot(), "seed {seed}");
+        assert_eq!(tab.game.snapshot(), judge.game.snapshot(), "seed {seed}");
         outcomes.extend(tab.outcomes);
     }
 
@@ -166,7 +146,7 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
         assert_eq!(*outcome == Outcome::Taken, !value.is_multiple_of(7), "seed {seed}: {value}");
     }
     assert!(makers.keys().all(|value| outcomes.iter().any(|it| it.0 == *value)), "seed {seed}");
-    let mut all_turns = judge.player.replica.record.players.values();
+    let mut all_turns = judge.game.player.replica.record.players.values();
     let remembers_all = version.0 == 2 && all_turns.all(|it| it.fate(1) != Fate::Unknown);
     assert!(!remembers_all || judge.turns.len() == makers.len(), "seed {seed} lost a move");
     remembers_all
@@ -184,10 +164,10 @@ fn a_move_in_a_closed_outbox_has_its_turn_after_its_key_has_played_elsewhere() {
     closed.play(1);
     for seed in 0..RUNS_KEPT as u64 {
         let mut other = Tab::open(None, Rng::with_seed(seed).u64(..), snapshot.as_ref());
-        other.player.ledger_version = LedgerVersion(2);
+        other.game.player.ledger_version = LedgerVersion::V2;
         other.play(2);
         other.finish(&mut log);
-        snapshot = Some(other.snapshot());
+        snapshot = Some(other.game.snapshot());
     }
     let mut tab = Tab::open(Some(&closed.stored()), 9, snapshot.as_ref());
     tab.finish(&mut log);
@@ -197,12 +177,12 @@ fn a_move_in_a_closed_outbox_has_its_turn_after_its_key_has_played_elsewhere() {
 #[test]
 fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
     let (mut tab, mut log) = (Tab::open(None, 1, None), Vec::new());
-    tab.player.handed_out = None;
+    tab.game.player.handed_out = None;
     for value in [7, 8] {
         tab.play(value);
         tab.finish(&mut log);
     }
-    let mut again = Tab::open(Some(&tab.stored()), 9, Some(&tab.snapshot()));
+    let mut again = Tab::open(Some(&tab.stored()), 9, Some(&tab.game.snapshot()));
     for (reads, expected) in [(1, &tab.outcomes[..]), (2, &tab.outcomes), (1, &[])] {
         (0..reads).for_each(|_| again.read(&log));
         assert_eq!(again.outcomes, expected);
@@ -247,13 +227,13 @@ fn an_outbox_of_the_first_format_loses_and_doubles_no_move_however_often_it_is_o
         let mut tab = Tab::open(None, 0, None);
         tab.read(&log);
         for (seed, value) in [(LAP / 2, 8), (LAP / 3, 9)] {
-            tab = Tab::open(Some(FIRST_FORMAT), seed, Some(&tab.snapshot()));
-            tab.player.ledger_version = LedgerVersion(version);
+            tab = Tab::open(Some(FIRST_FORMAT), seed, Some(&tab.game.snapshot()));
+            tab.game.player.ledger_version = LedgerVersion(version);
             tab.play(value);
             tab.finish(&mut log);
             assert!(value == 9 || tab.outcomes == [2, 3, 4, 5, 8].map(|it| (it, Outcome::Taken)));
         }
-        assert_eq!(tab.host.state.0, [1, 2, 3, 4, 5, 8, 9]);
+        assert_eq!(tab.game.host.state.0, [1, 2, 3, 4, 5, 8, 9]);
     }
 }
 
@@ -267,13 +247,16 @@ fn a_move_with_no_number_is_not_made_again_if_the_first_format_may_have_sent_it(
     ));
     let mut tab = Tab::open(Some(FIRST_FORMAT), 1, None);
     tab.finish(&mut log);
-    assert_eq!((tab.player.position(), &tab.outcomes[2]), (Position(4), &(4, Outcome::Forgotten)));
+    assert_eq!(
+        (tab.game.player.position(), &tab.outcomes[2]),
+        (Position(4), &(4, Outcome::Forgotten))
+    );
 }
 
 #[cfg(feature = "member")]
 #[test]
 fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
-    let (folder, id) = (tempfile::tempdir().unwrap(), Identity::from_secret([1; 32]).id());
+    let (folder, id) = (tempfile::tempdir().unwrap(), PeerId([1; 32]));
     let open = || Outbox::open(folder.path(), id, None);
     let (mut outbox, mut turns) = (open().unwrap(), Turns::default());
     assert!(matches!(open(), Err(GameError::InUse)));

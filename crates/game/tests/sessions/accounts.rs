@@ -5,7 +5,6 @@ use std::time::Duration;
 use murmuration::{Certificate, Node, Options};
 use murmuration_game::*;
 
-use crate::bank::*;
 use crate::support::*;
 
 fn certify(world: &World, name: &str, account: Option<&str>) -> Option<Certificate> {
@@ -14,8 +13,7 @@ fn certify(world: &World, name: &str, account: Option<&str>) -> Option<Certifica
     Some(world.owner.certify_account(&world.file.world, key.unwrap(), life, account).unwrap())
 }
 
-fn start(options: Options, certificate: Option<Certificate>) -> Player {
-    let mut options = options;
+fn start(mut options: Options, certificate: Option<Certificate>) -> Player {
     options.certificate = certificate;
     Player::new(Node::start(options).unwrap())
 }
@@ -24,20 +22,6 @@ fn certified() -> World {
     let mut world = World::hosted();
     world.file.world.certified = true;
     world
-}
-
-#[test]
-fn only_an_accounts_first_bid_counts_whichever_device_makes_another() {
-    let world = certified();
-    let mut desk: Player = world.start("ann", None);
-    let mut lap: Player = world.start("bob", Some(desk.node()));
-    lap.game.play(&Move::Auction(5000)).unwrap();
-    until!(desk, lap => desk.game.commit("lot", b"90").is_ok());
-    let opened = desk.game.position();
-    until!(desk, lap => lap.game.position() > opened);
-    lap.game.commit("lot", b"5").unwrap();
-    until!(desk, lap => desk.game.state().bids.is_some());
-    assert_eq!(desk.game.state().bids.clone().unwrap(), [b"90"]);
 }
 
 #[test]
@@ -67,18 +51,54 @@ fn a_later_certificate_takes_a_keys_account_away_and_the_earlier_does_not_bring_
     until!(ann, bob => matches!(bob.error, Some(GameError::BadRequest(_))));
 }
 
-#[test]
-#[should_panic(expected = "it has spent its old account's coins")]
-fn known_issue_a_key_that_never_shows_its_new_certificate_keeps_its_old_account() {
-    let world = certified();
-    let mut ann = start(world.options("ann", None), certify(&world, "ann", Some("cat")));
-    ann.pay([1]);
-    until!(ann => ann.game.unsettled() == 0);
-    ann.crash();
-    let mut ann = start(world.options("ann", None), certify(&world, "ann", None));
-    until!(=> ann.node().publish(r#"{"Pay": 2}"#).wait().is_ok());
+/// Bob pays 1 as Cat, is banned, and is let in again for this account.
+fn after_a_ban(world: &World, account: Option<&str>) -> (Player, Node, [Certificate; 2]) {
+    let mut ann: Player = world.start("ann", None);
+    let (mut options, as_cat) =
+        (world.options("bob", Some(ann.node())), certify(world, "bob", Some("cat")));
+    let mut bob = start(options.clone(), as_cat);
+    bob.pay([1]);
+    until!(ann, bob => bob.game.unsettled() == 0 && ann.game.state().payments() == 1);
+    let (key, before) = (bob.node().id(), ann.game.position());
+    bob.crash();
+    until!(ann => ann.node().ban(&world.owner, key).wait().is_ok());
+    until!(ann => ann.game.position() > before && ann.node().status().members == 1);
+    options.certificate = certify(world, "bob", account);
+    let certificates = [as_cat, options.certificate].map(Option::unwrap);
+    (ann, Node::start(options).unwrap(), certificates)
+}
+
+fn pay_with_no_session(ann: &mut Player, bob: &Node) {
+    until!(ann => bob.publish(r#"{"Pay": 2}"#).wait().is_ok());
     until!(ann => ann.game.state().payments() >= 2);
-    assert_eq!(ann.game.state().paid["cat"], [1], "it has spent its old account's coins");
+    assert_eq!(ann.game.state().paid["cat"], [1], "it has paid as its old account");
+}
+
+#[test]
+fn a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate() {
+    let world = certified();
+    let (mut ann, bob, _) = after_a_ban(&world, None);
+    pay_with_no_session(&mut ann, &bob);
+}
+
+#[test]
+fn a_ban_that_is_lifted_leaves_a_key_the_account_that_it_is_certified_for() {
+    let world = certified();
+    let (mut ann, bob, _) = after_a_ban(&world, Some("cat"));
+    let mut bob: Player = Player::new(bob);
+    bob.pay([2]);
+    until!(ann, bob => ann.game.state().payments() == 2);
+    assert_eq!(ann.game.state().paid["cat"], [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "it has paid as its old account")]
+fn known_issue_a_key_that_is_let_in_again_shows_its_old_account_with_its_new_certificate() {
+    let world = certified();
+    let (mut ann, bob, [old, new]) = after_a_ban(&world, None);
+    let forged = postcard::to_extend(&(new, old.account), b"\xfe\x01\0\0\0\x03".to_vec()).unwrap();
+    until!(ann => bob.publish(forged.clone()).wait().is_ok());
+    pay_with_no_session(&mut ann, &bob);
 }
 
 #[test]

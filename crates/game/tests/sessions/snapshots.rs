@@ -1,12 +1,12 @@
 //! A snapshot and the later events give the game back, and a game that differs from the others is told.
 
 use std::fs;
+use std::time::Duration;
 
-use murmuration::{MAX_PAYLOAD_BYTES, Node};
+use murmuration::{MAX_PAYLOAD_BYTES, Node, Position, Showdown};
 use murmuration_game::*;
 use serde::{Deserialize, Serialize};
 
-use crate::bank::*;
 use crate::support::*;
 
 /// Each move adds so many bytes.
@@ -66,18 +66,35 @@ fn a_snapshot_that_cannot_be_stored_ends_the_session_and_the_log_keeps_the_game(
 }
 
 #[test]
-fn a_showdown_outlasts_the_log_and_a_restart_of_every_player() {
+fn a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again() {
     let world = World::hosted();
     let mut ann: Player = world.start("ann", None);
-    ann.game.play(&Move::Auction(5000)).unwrap();
-    until!(ann => ann.game.commit("lot", b"70").is_ok());
+    let node = ann.node().clone();
+    // Only a session's events move a game to the second edition.
+    until!(ann => node.publish(r#"{"Auction": 3600000}"#).wait().is_ok());
+    let (mut stream, hour) = (node.subscribe(Position(0)), Duration::from_secs(3600));
+    stream.next_timeout(hour).unwrap();
+    let [commit_by, reveal_by] = [1, 2].map(|it| stream.time() + it * hour);
+    let terms = Showdown {
+        name: "lot".into(),
+        after: Position(1),
+        commit_by,
+        reveal_by,
+        players: [].into(),
+    };
+    let _bid = node.commit_reveal(&terms, Some(&[7; 1000]));
     until!(ann => ann.game.position().0 >= 2);
-    ann.pay(0..500);
-    until!(ann => sealed(ann.node()) > 0);
-    ann.crash();
-    let mut ann: Player = world.start("ann", None);
-    until!(ann => ann.game.state().bids.is_some());
-    assert_eq!(ann.game.state().bids.clone().unwrap(), [b"70"]);
+    until!(ann => (drop([(); 5].map(|()| node.publish("noise"))), sealed(&node) > 0).1);
+
+    let mut bob: Player = world.start("bob", Some(&node));
+    until!(ann, bob => bob.game.is_ready());
+    assert!(!bob.news.contains(&News::Loaded(Position(0))));
+    let before = bob.game.position().0;
+    bob.pay(0..1000);
+    let newest =
+        |it: &Player| it.node().snapshots().pop().filter(|it| it.position.0 > before + 500);
+    until!(ann, bob => newest(&ann).is_some() && newest(&ann) == newest(&bob));
+    assert!(!bob.has_waited_for(Wait::Desync));
 }
 
 #[test]

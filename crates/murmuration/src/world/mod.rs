@@ -1,6 +1,7 @@
 //! Making a world and getting into one: its file, its settings, its tickets and its owner.
 
 pub(crate) mod amending;
+mod bans;
 pub(crate) mod founding;
 pub(crate) mod owner;
 pub(crate) mod roots;
