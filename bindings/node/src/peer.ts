@@ -390,7 +390,7 @@ export function openBridge(): Call {
 }
 
 function unpack(json: string, key?: unknown): any {
-  const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
+  const { ok, error, message, stands, through, cause, retry_after_ms } = Object.setPrototypeOf(JSON.parse(json), null);
   if (error === "given_up") throw new GivenUp(message, stands);
   if (error === "lost") throw new Lost(message, through);
   if (error === "unknown") throw Object.assign(new Unknown(error, message), { key });

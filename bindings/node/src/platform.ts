@@ -1,4 +1,4 @@
-/** What `rules.ts`, `session.ts` and `state.ts` need of Node.js. The browser package shares those files. */
+/** What the game layer's files need of Node.js. The browser package shares those files. */
 
 export { EventEmitter } from "node:events";
 

@@ -1,7 +1,8 @@
 /** What a game supplies, and the shell that runs it as the native game layer orders. */
 
+import { markBuiltins } from "./builtins.js";
 import { warn } from "./platform.js";
-import { adopt, adoptFields, type Changes, transact, undo, unwrap, wrap } from "./state.js";
+import { adopt, adoptState, type Changes, migrate, transact, undo, unwrap, wrap } from "./state.js";
 
 /** Throw it to refuse a move. Its message is stored, so it must be the same at every peer. */
 export class Illegal extends Error {}
@@ -83,6 +84,12 @@ function wholeMs(ms: number): number {
   return Math.floor(ms);
 }
 
+function requireEnded(result: unknown): void {
+  if (!(result instanceof Promise)) return;
+  result.catch(() => {});
+  throw new TypeError("a rule runs to its end at once; use `ctx.after` to go on later");
+}
+
 /** Text with no half of a surrogate pair. */
 const wellFormed = (text: string): string => String(text).replace(/\p{Surrogate}/gu, "\ufffd");
 
@@ -107,14 +114,23 @@ export class Shell {
         const isSound = typeof game.prototype[name] === "function" && types.every((it) => Object.hasOwn(TYPES, it));
         if (!isSound) throw new TypeError(`the move ${name} needs a method, and types among ${Object.keys(TYPES)}`);
       }
+      adoptState(new game()); // a later version's mistakes must not wait for its activation
       this.classes.set(version, game);
     }
     this.versions = [newest.version + 1 - this.classes.size, newest.version];
     this.#load(0, this.versions[0], null);
   }
 
-  readonly obey = (text: string): string => {
-    const [order, index, ...rest] = JSON.parse(text);
+  /** Takes the orders of one call of the layer. No other code of the program runs between those. */
+  get obey(): (text: string) => string {
+    let count = 0;
+    return (text) => {
+      if (count++ === 0) markBuiltins();
+      return this.#obey(JSON.parse(text));
+    };
+  }
+
+  #obey([order, index, ...rest]: any[]): string {
     if (order === "run" || order === "guess") return this.#run(order === "guess", index, rest);
     if (order === "save") return JSON.stringify({ ...unwrap(this.states[index ?? 0]) });
     if (order === "load") this.#load(index, rest[0], rest[1]);
@@ -124,11 +140,11 @@ export class Shell {
     }
     if (order === "undo" || index < 2) this.#guesses = [];
     return "";
-  };
+  }
 
   #load(index: number, version: number, fields: object | null): void {
     const game = (this.#games[index] = this.classes.get(version)!);
-    this.states[index] = wrap(Object.setPrototypeOf(fields ?? adoptFields(new game()), game.prototype));
+    this.states[index] = wrap(Object.setPrototypeOf(fields ?? adoptState(new game()), game.prototype));
   }
 
   #run(isGuess: boolean, index: number, [rule, call, facts]: any[]): string {
@@ -140,19 +156,17 @@ export class Shell {
     try {
       const changes = transact(() => {
         const [name, ...args] = call ?? [rule];
-        const fresh = next && new next();
-        const result = fresh ? fresh.migrate(ctx, adoptFields(state)) : state[name](ctx, ...args);
-        if (result instanceof Promise) {
-          result.catch(() => {});
-          throw new TypeError("a rule runs to its end at once; use `ctx.after` to go on later");
-        }
-        if (fresh) this.#load(index, next.version, adoptFields(fresh));
+        if (!next) return requireEnded(state[name](ctx, ...args));
+        this.#load(index, next.version, migrate(state, new next(), (fresh, old) => requireEnded(fresh.migrate(ctx, old))));
       });
       if (isGuess) this.#guesses.push({ changes, state, game });
-    } catch (error) {
+    } catch (thrown) {
+      [this.states[index], this.#games[index]] = [state, game];
+      // A rule may throw a player's value, which `String` need not take.
+      const error = thrown instanceof Error ? thrown : new Error(typeof thrown === "string" ? thrown : "it threw no Error");
       if (error instanceof Illegal) return JSON.stringify({ illegal: wellFormed(error.message) });
-      if (index !== 1) warn(`a rule failed: ${(error as Error)?.stack}`);
-      return JSON.stringify({ failed: wellFormed((error as Error)?.message) });
+      if (index !== 1) warn(`a rule failed: ${error.stack}`);
+      return JSON.stringify({ failed: wellFormed(error.message) });
     }
     return index !== 1 && asked.timers.length + asked.told.length > 0 ? JSON.stringify({ asked }) : "";
   }

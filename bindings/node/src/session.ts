@@ -152,7 +152,7 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
         this.#open.get(news.id)?.resolve(news.outcome);
         this.#open.delete(news.id);
       }
-      for (const news of update.news) this.emit("news", news);
+      for (const news of update.news) this.#report(news);
       for (const [waiter, condition] of this.#waits) {
         try {
           if (!condition()) continue;
@@ -163,6 +163,17 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
         this.#waits.delete(waiter);
       }
       await this.#call({ call: "game_changed", seen: update.seen });
+    }
+  }
+
+  /** What a listener throws becomes an uncaught exception of its own, and the session goes on. */
+  #report(news: News): void {
+    try {
+      this.emit("news", news);
+    } catch (error) {
+      queueMicrotask(() => {
+        throw error;
+      });
     }
   }
 

@@ -5,58 +5,114 @@
  * copied when the rule ends, so no two parts of the state are one object, as after a snapshot.
  */
 
-const MAX_DEPTH = 64;
+import { Mark, requireUnchanged } from "./builtins.js";
+import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, requireKey, savedKeys, sortedKeys, targets } from "./loans.js";
+
+/** The levels of one value that a rule stores. */
+const MAX_VALUE_DEPTH = 64;
+/** The levels of a whole state. `JSON.stringify` runs out of stack at a few thousand. */
+const MAX_STATE_DEPTH = 1000;
+/** How deeply a game's methods may call each other. The engine's own limit differs from one run to the next. */
+const MAX_CALL_DEPTH = 1000;
+/** What `String.match` adds to its array, which a game does not mean to store. */
+const MATCH_KEYS = ["index", "input", "groups", "indices"];
 const ABSENT = Symbol();
 
 /** For each object that has changed, what its changed keys held before. */
 export type Changes = Map<any, Map<string, unknown>>;
 
-/** The running rule's changes, and the objects that it has made and stored. */
-let running: { changes: Changes; made: Set<unknown> } | undefined;
-const proxies = new WeakMap<object, object>();
-const targets = new WeakMap<object, object>();
+interface Running {
+  changes: Changes;
+  /** How far below the root each object was when the rule began, of those that it has read. */
+  depths: Map<unknown, number>;
+  /** The game's class, once the rule has read `constructor`. */
+  marks: Mark[];
+  calls: number;
+}
 
-const isObject = (value: unknown): value is object => typeof value === "object" && value !== null;
-const isIndex = (key: string): boolean => String(Number(key) >>> 0) === key;
-const isData = (target: object): boolean => [Object.prototype, null].includes(Object.getPrototypeOf(target));
+let running: Running | undefined;
+const proxies = new WeakMap<object, object>();
+
 const read = (target: any, key: string): unknown => (Object.hasOwn(target, key) ? target[key] : ABSENT);
 
 function write(target: any, key: string, value: unknown): void {
   if (value === ABSENT) delete target[key];
   else if (key !== "__proto__") target[key] = value;
-  else Object.defineProperty(target, key, { value, writable: true, enumerable: true, configurable: true });
+  else define(target, key, value);
 }
 
 function change(target: any, key: string | symbol, value: unknown): true {
   if (!running) throw new TypeError("only a rule may change the state; make a move instead");
-  if (typeof key === "symbol") throw new TypeError("the state cannot have a symbol for a key");
+  requireKey(target, key, value);
+  borrow(value);
   const before = running.changes.get(target) ?? new Map<string, unknown>();
   running.changes.set(target, before);
   const note = (it: string) => before.has(it) || before.set(it, read(target, it));
   if (Array.isArray(target)) {
     note("length");
     if (key === "length") target.slice(value as number).forEach((_, at) => note(String(Number(value) + at)));
-    else if (!isIndex(key)) throw new TypeError(`${key} is no index of an array`);
   }
   note(key);
-  if (isObject(value) && !targets.has(value)) running.made.add(value);
-  write(target, key, unwrap(value));
+  write(target, key, value === 0 ? 0 : unwrap(value)); // JSON has no minus zero
   return true;
 }
+
+/** Whether the game's class has a getter or a setter of that name. */
+function isAccessor(target: object, key: string | symbol): boolean {
+  for (let it = target; it && it !== Object.prototype; it = Object.getPrototypeOf(it)) {
+    const property = Object.getOwnPropertyDescriptor(it, key);
+    if (property) return !Object.hasOwn(property, "value");
+  }
+  return false;
+}
+
+/** A method of the game that counts its nested calls. */
+function counted(method: (...args: unknown[]) => unknown): object {
+  let found = proxies.get(method);
+  if (found) return found;
+  found = function (this: unknown, ...args: unknown[]): unknown {
+    const rule = running ?? { calls: 0 };
+    try {
+      if (++rule.calls > MAX_CALL_DEPTH) throw new RangeError(`a rule may nest at most ${MAX_CALL_DEPTH} calls; use a loop`);
+      return Reflect.apply(method, this, args);
+    } finally {
+      rule.calls--;
+    }
+  };
+  proxies.set(method, Object.freeze(Object.defineProperty(found, "name", { value: method.name })));
+  return found;
+}
+
+function child(parent: object, value: unknown): unknown {
+  if (running && isObject(value) && !running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
+  return wrap(value);
+}
+
+const depthOf = (target: unknown): number => running?.depths.get(target) ?? 0;
 
 // A player may send "constructor" or "__proto__" for a key, so plain objects inherit nothing.
 const handler: ProxyHandler<any> = {
   get(target, key, proxy) {
-    if (Object.hasOwn(target, key)) return wrap(target[key]);
-    return key === "__proto__" || isData(target) ? undefined : Reflect.get(target, key, proxy);
+    if (Object.hasOwn(target, key)) return child(target, target[key]);
+    if (key === "__proto__" || isData(target)) return undefined;
+    const inherited = Reflect.get(target, key, proxy);
+    if (typeof inherited !== "function" || Array.isArray(target)) return inherited;
+    if (key !== "constructor") return counted(inherited);
+    if (running?.marks.length === 0) running.marks = [inherited, inherited.prototype, inherited.moves].map((it) => new Mark(it));
+    return inherited;
+  },
+  getOwnPropertyDescriptor(target, key) {
+    const property = Reflect.getOwnPropertyDescriptor(target, key);
+    if (property) property.value = child(target, property.value);
+    return property;
   },
   has: (target, key) => Object.hasOwn(target, key) || (!isData(target) && key in target),
   // An undone deletion changes the order of the keys, so they are given in a fixed one.
-  ownKeys(target) {
-    const keys = Object.getOwnPropertyNames(target);
-    return keys.filter(isIndex).concat(keys.filter((key) => !isIndex(key)).sort());
+  ownKeys: sortedKeys,
+  set(target, key, value, proxy) {
+    const isSetter = !Object.hasOwn(target, key) && key in target && isAccessor(target, key);
+    return isSetter ? Reflect.set(target, key, value, proxy) : change(target, key, value);
   },
-  set: change,
   deleteProperty: (target, key) => change(target, key, ABSENT),
   defineProperty: () => false,
   setPrototypeOf: () => false,
@@ -65,7 +121,8 @@ const handler: ProxyHandler<any> = {
 
 /** A part of the state as games see it. */
 export function wrap<T>(value: T): T {
-  if (!isObject(value) || running?.made.has(value)) return value;
+  if (!isObject(value)) return value;
+  if (isBorrowed(value)) return borrow(value);
   let proxy = proxies.get(value);
   if (!proxy) {
     proxies.set(value, (proxy = new Proxy(value, handler) as object));
@@ -78,30 +135,54 @@ export function unwrap(value: any): any {
   return targets.get(value) ?? value;
 }
 
-/** A copy that the state can hold. It throws for whatever a snapshot would change. */
-export function adopt(given: unknown, depth = 0): any {
+/** A copy that the state can hold, with `room` levels below it. It throws for whatever a snapshot would change. */
+export function adopt(given: unknown, room = MAX_VALUE_DEPTH): any {
   const value = unwrap(given);
   if (typeof value === "string" || typeof value === "boolean" || value === null) return value;
   if (Number.isFinite(value)) return value + 0; // JSON has no minus zero
-  if (depth > MAX_DEPTH) throw new TypeError("a value contains itself, or nests too deeply to keep in the state");
-  if (Array.isArray(value)) return Array.from(value, (it) => adopt(it, depth + 1));
-  if (isObject(value) && isData(value)) return adoptFields(value, depth);
+  if (room < 0) throw new TypeError("a value contains itself, or nests too deeply to keep in the state");
+  if (Array.isArray(value)) return adoptItems(value, room);
+  if (isObject(value) && isData(value)) return adoptFields(value, room);
   const what = isObject(value) ? `a ${value.constructor.name}` : `the ${typeof value} ${String(value)}`;
   throw new TypeError(`the state cannot hold ${what}; use plain objects, arrays, strings, numbers, booleans and null`);
 }
 
-export function adoptFields(value: object, depth = 0): object {
-  const copy = {};
-  for (const [key, it] of Object.entries(value)) if (it !== undefined) write(copy, key, adopt(it, depth + 1));
+function adoptItems(items: unknown[], room: number): unknown[] {
+  const copy = [];
+  for (let at = 0; at < items.length; at++) copy.push(adopt(items[at], room - 1));
+  for (const key of Object.keys(items).slice(items.length)) if (!MATCH_KEYS.includes(key)) requireKey(items, key, null);
   return copy;
+}
+
+export function adoptFields(value: any, room = MAX_VALUE_DEPTH): object {
+  const copy = {};
+  for (const key of savedKeys(value)) {
+    const it = value[key];
+    if (it !== undefined) write(copy, key, adopt(it, room - 1));
+  }
+  return copy;
+}
+
+/** A copy of a whole state's fields. */
+export const adoptState = (state: object): object => adoptFields(state, MAX_STATE_DEPTH);
+
+/** Within a rule, has `fill` make a `fresh` state from a copy of the `old` one, and returns its fields. */
+export function migrate<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): object {
+  Object.values(fresh).forEach(borrow);
+  fill(wrap(fresh), borrow(adoptState(old)));
+  running!.changes.delete(fresh); // its fields are no single values, and may be as deep as a state
+  return adoptState(fresh);
 }
 
 /** Runs a rule, and returns its changes. If it throws, it has changed nothing. */
 export function transact(rule: () => void): Changes {
-  const changes: Changes = new Map();
-  running = { changes, made: new Set() };
+  const { changes } = (running = { changes: new Map() as Changes, depths: new Map(), marks: [], calls: 0 });
   try {
-    rule();
+    try {
+      rule();
+    } finally {
+      requireUnchanged(running.marks);
+    }
     adoptStored(changes);
     return changes;
   } catch (error) {
@@ -109,23 +190,25 @@ export function transact(rule: () => void): Changes {
     throw error;
   } finally {
     running = undefined;
+    giveBack();
   }
 }
 
 function adoptStored(changes: Changes): void {
-  // An object that has only moved, as when an array is sorted, needs no copy.
+  // An object that has only moved, as when an array is sorted, needs no copy unless it is deeper now.
   const removed = new Set<unknown>();
   for (const before of changes.values()) for (const old of before.values()) if (isObject(old)) removed.add(old);
   for (const [target, before] of changes) {
-    const length = Array.isArray(target) ? target.length : 0;
-    const hole = () => new TypeError("an array in the state cannot have holes");
+    const [length, depth] = [Array.isArray(target) ? target.length : 0, depthOf(target) + 1];
+    const room = MAX_STATE_DEPTH - depth;
     for (let at = before.get("length") as number; length > 0 && at < length; at++) if (!(at in target)) throw hole();
     for (const key of before.keys()) {
       const value = read(target, key);
       if (value === ABSENT || value === undefined) {
         if (length > 0 && Number(key) < length) throw hole();
         delete target[key];
-      } else if (!removed.delete(value)) write(target, key, adopt(value));
+      } else if (!removed.delete(value)) write(target, key, adopt(value, Math.min(room, MAX_VALUE_DEPTH)));
+      else if (depth > depthOf(value)) write(target, key, adopt(value, room));
     }
   }
 }

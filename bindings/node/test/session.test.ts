@@ -120,6 +120,18 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     for (const game of [ann, bob]) assert.deepEqual(game.state.paid, { [bob.account]: upTo(801) });
   });
 
+  test("a listener that throws stops neither the session nor the other news", async (t) => {
+    const options = { dataDir: folder(t)("ann"), listen, host: { roundMs: 20 } };
+    const program = `import { Game, Peer, Session } from "${INDEX}";
+      const game = new Session(await Peer.start(${JSON.stringify(options)}), ${Bank});
+      let uncaught = 0;
+      process.on("uncaughtException", () => ++uncaught === 3 && process.exit(0));
+      game.on("news", (news) => news.type === "settled" && null.sprite);
+      await Promise.all([game.moves.pay(1), game.moves.pay(2)]);
+      game.moves.pay(3);`;
+    assert.deepEqual(await once(run(program), "exit"), [0, null]);
+  });
+
   test("moves are predicted, and a patch stops an old game", async (t) => {
     const at = folder(t);
     await using ann = new Session(await host(at("ann")), Bank2);

@@ -1,0 +1,124 @@
+/**
+ * The objects that a running rule has stored, until the state copies them.
+ *
+ * Each stays the very object that the rule has, so that `===` and the rule's own variables work. It is altered to
+ * act as a stored object does: it inherits nothing, and its keys are sorted. When the rule ends it is put back as it
+ * was, since it may be one of the program's constants.
+ */
+
+/** Keeping the keys sorted in place takes quadratic time, so a larger object is read through a proxy. */
+const MAX_SORTED_KEYS = 100;
+/** An array may have holes until its rule ends, but a loop over billions of them would stop every game. */
+const MAX_HOLES = 2 ** 20;
+
+export const isObject = (value: unknown): value is object => typeof value === "object" && value !== null;
+export const isIndex = (key: string): boolean => String(Number(key) >>> 0) === key && Number(key) < 2 ** 32 - 1;
+export const hole = (): TypeError => new TypeError("an array in the state cannot have holes");
+
+/** The object behind each proxy. */
+export const targets = new WeakMap<object, object>();
+
+export function sortedKeys(target: object): string[] {
+  const keys = Object.getOwnPropertyNames(target);
+  return keys.filter(isIndex).concat(keys.filter((key) => !isIndex(key)).sort());
+}
+
+/** Throws unless a snapshot would keep what is assigned to that key. */
+export function requireKey(target: object, key: string | symbol, value: unknown): asserts key is string {
+  if (typeof key === "symbol") throw new TypeError("the state cannot have a symbol for a key");
+  if (!Array.isArray(target)) return;
+  if (key !== "length" && !isIndex(key)) throw new TypeError(`${key} is no index of an array`);
+  if (Number(key === "length" ? value : key) > target.length + MAX_HOLES) throw hole();
+}
+
+export function define(target: object, key: string, value: unknown): boolean {
+  return Reflect.defineProperty(target, key, { value, writable: true, enumerable: true, configurable: true });
+}
+
+interface Loan {
+  prototype: object | null;
+  before: unknown[] | PropertyDescriptorMap;
+  /** An object's values, in the order in which they were added, which is that of a snapshot. */
+  values: Map<string, unknown>;
+  view?: object;
+}
+
+const loans = new Map<object, Loan>();
+
+// An assignment to a key that an object lacks reaches its prototype.
+const lentObject = new Proxy({}, { get: () => undefined, has: () => false, set: (_, key, value, to) => addField(to, key, value) });
+const lentArray = new Proxy(Object.create(Array.prototype), {
+  set(_, key, value, array) {
+    requireKey(array, key, value);
+    return define(array, key, borrow(value));
+  },
+});
+
+export const isData = (value: object): boolean => [Object.prototype, null, lentObject].includes(Object.getPrototypeOf(value));
+export const isBorrowed = (value: object): boolean => loans.has(value);
+
+/** An object's keys, in the order in which a snapshot has them. */
+export function savedKeys(value: object): string[] {
+  const added = loans.get(value)?.values;
+  return added?.size ? [...new Set([...added.keys(), ...Object.keys(value)])] : Object.keys(value);
+}
+
+/** A value that the running rule has stored, as the rule reads it. */
+export function borrow(value: any): any {
+  if (!isObject(value) || targets.has(value)) return value;
+  if (loans.has(value)) return loans.get(value)!.view ?? value;
+  const isArray = Array.isArray(value);
+  if (isArray && value.length > MAX_HOLES && value.length > MAX_HOLES + Object.keys(value).length) throw hole();
+  const before = isArray ? value.slice() : Object.getOwnPropertyDescriptors(value);
+  loans.set(value, { prototype: Object.getPrototypeOf(value), before, values: new Map() });
+  if (isArray) {
+    value.forEach(borrow);
+    Reflect.setPrototypeOf(value, lentArray);
+  } else if (isData(value) && Reflect.setPrototypeOf(value, lentObject)) {
+    loans.get(value)!.values = new Map(Object.entries(value));
+    placeLast(value, Object.keys(value).sort());
+  } else if (isData(value)) Object.values(value).forEach(borrow); // it is frozen, and its parts may not be
+  return value;
+}
+
+function addField(object: object, key: string | symbol, value: unknown): boolean {
+  requireKey(object, key, value);
+  const loan = loans.get(object);
+  if (!loan) return define(object, key, value); // a copy that took its original's prototype
+  loan.values.delete(key);
+  loan.values.set(key, value);
+  if (!loan.view && loan.values.size > MAX_SORTED_KEYS) {
+    loan.view = new Proxy(object, { ownKeys: sortedKeys, set: (it, name, given) => Reflect.set(it, name, given) });
+    targets.set(loan.view, object);
+  }
+  const later = loan.view || isIndex(key) ? [] : Object.keys(object).filter((it) => it > key);
+  placeLast(object, [key, ...later]);
+  borrow(value);
+  return true;
+}
+
+function placeLast(object: object, keys: string[]): void {
+  const { values } = loans.get(object)!;
+  for (const key of keys) {
+    const get = () => (loans.has(object) ? borrow(values.get(key)) : values.get(key));
+    const set = (value: unknown) => void values.set(key, borrow(value));
+    Reflect.deleteProperty(object, key);
+    Object.defineProperty(object, key, { get, set, enumerable: true, configurable: true });
+  }
+}
+
+/** Puts each borrowed object back as it was when it was stored. */
+export function giveBack(): void {
+  for (const [object, { prototype, before }] of loans) {
+    if (![lentObject, lentArray].includes(Object.getPrototypeOf(object)) || !Reflect.setPrototypeOf(object, prototype)) continue;
+    if (Array.isArray(object)) {
+      object.length = 0;
+      object.length = (before as unknown[]).length;
+      (before as unknown[]).forEach((it, at) => (object[at] = it));
+    } else {
+      for (const key of Object.keys(object)) Reflect.deleteProperty(object, key);
+      Object.defineProperties(object, before as PropertyDescriptorMap);
+    }
+  }
+  loans.clear();
+}

@@ -1,0 +1,208 @@
+/** A running state is what its snapshot would load, whatever the rules do and the players send. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Game, Illegal, Shell } from "../src/rules.js";
+
+process.removeAllListeners("warning"); // these rules fail on purpose
+
+const BUILTINS = [Object, Array, Function, String, Number].flatMap((it) => [it, it.prototype, it.prototype.toString]);
+const builtins = () => BUILTINS.map((it) => Reflect.ownKeys(it).map((key) => [key, Reflect.getOwnPropertyDescriptor(it, key)]));
+const deeper = <T>(frames: number, work: () => T): T => (frames > 0 ? [deeper(frames - 1, work)][0] : work());
+
+/** One program's copy of the game that `source` returns. */
+class Copy {
+  readonly shell: Shell;
+  version = 1;
+
+  constructor(readonly source: string) {
+    this.shell = new Shell(new Function("Game", "Illegal", `"use strict"; ${source}`)(Game, Illegal));
+  }
+
+  order = (...order: unknown[]) => this.shell.obey(JSON.stringify(order));
+  run = (rule: string, call: unknown, verb = "run", index = 0) => this.order(verb, index, rule, call, ["ann", "ann", 0, 0, null]);
+  play = (...args: unknown[]) => this.run("move", ["act", ...args]);
+  save = () => this.order("save");
+  seen = (index = 0) => JSON.stringify(this.shell.states[index]);
+
+  restarted(): Copy {
+    const copy = new Copy(this.source);
+    copy.shell.obey(`["load",0,${(copy.version = this.version)},${this.save()}]`);
+    return copy;
+  }
+}
+
+/** A game with one move, which takes `a` and `b`. */
+const playing = (body: string, members = "") =>
+  new Copy(`return class extends Game { static moves = { act: ["any", "any"] }; d = {}; l = []; ${members}; act(ctx, a, b) { ${body} } }`);
+const isTaken = (answer: string) => answer === "" || answer.startsWith('{"asked"');
+
+const KEYS = ["b", "a", "10", "9", "", "__proto__", "constructor", "prototype", "toString", "toJSON", "length", "error", "keys", "call", "moves"];
+const INDICES = [0, 0, 1, 2, -1, 0.5, 2 ** 31, 2 ** 32 - 2, 2 ** 32 - 1, 2 ** 32];
+const PLACES = `this.d[a] | this.d[a][b] | (this.d[a] ??= {})[b] | ((this.d[a] ??= {})[b] ??= {})[a] | (this.d[b] = [])[a] | this.l[a] | this.l[a][b]
+  | this.l[this.l.length] | this.kept | this.checked | this.kept[a] | this[a][b]`.split("|");
+const VALUES = `a | b | -0 | NaN | undefined | "\\ud800" | {} | [] | { z: 1, [a]: { y: [b], x: 2 } } | [{}, [a]] | local | START | START.bag | FROZEN
+  | this.l.pop() | this.d[b] | this.kept | { ...this.kept } | Object.keys(this.d[a] ?? this.kept) | JSON.stringify(START) | [this.kept, this.kept]
+  | new Map() | Object.getOwnPropertyDescriptor(this, "l").value.push(1) | this.depth(roll)`.split("|");
+const OTHERS = `delete this.d[a] | this.l.reverse() | this.l.length = 0 | this.l.unshift(local) | this.kept = START, this.kept.bag.push(a) | this.d = {}
+  | local[a] = [b], this.d[b] = local | (local[a] ??= {})[b] = roll
+  | ctx.after(1, "act", this.kept, a) | ctx.tell(this.l) | if (roll % 2) throw new Illegal("no") | if (roll % 5 === 0) throw b`.split("|");
+
+function generateGame(pick: <T>(items: T[]) => T): string {
+  const statement = () => pick([`${pick(PLACES)} = ${pick(VALUES)}`, `${pick(PLACES)} = ${pick(VALUES)}`, pick(OTHERS)]);
+  const body = () => `const local = { n: 1, m: {} }; ${Array.from({ length: pick([1, 1, 2, 3]) }, statement).join("; ")};`;
+  const rules = () => Array.from({ length: 12 }, (_, at) => `rule${at}(ctx, a, b, roll) { ${body()} }`).join("\n");
+  return `const START = { gold: 1, bag: [] }, FROZEN = Object.freeze({ inner: {} });
+    class Base extends Game {
+      ${pick(["kept = {};", "kept = START;", "constructor() { super(); this.kept = [[]]; }"])}
+      get checked() { return this.kept; }
+      set checked(value) { this.kept = value; }
+      depth(calls) { return calls > 0 ? this.depth(calls - 1) + 1 : 0; }
+    }
+    class First extends Base {
+      static moves = { act: ["integer", "any", "any", "integer"] };
+      l = []; d = {};
+      act(ctx, rule, ...args) { this["rule" + rule](ctx, ...args); }
+      ${rules()}
+    }
+    return class extends First {
+      static version = 2; static previous = First;
+      added = START;
+      ${pick(["", "migrate(ctx, old) { super.migrate(ctx, old); for (const key in old.d) (this.added[key] ??= {}).keys = key; }"])}
+      ${rules()}
+    }`;
+}
+
+test("a running copy, a predicted one and one that restarts after each rule agree on generated games", () => {
+  const pristine = builtins();
+  let taken = 0;
+  for (let seed = 1; seed <= 60; seed++) {
+    let dice = seed * 7919;
+    const pick = <T>(items: T[]) => items[(dice = (dice * 48271) % 2147483647) % items.length];
+    const running = new Copy(generateGame(pick));
+    let restarted = running.restarted();
+    running.order("load", 1, 1, null);
+    const argument = () => pick<unknown>(pick([KEYS, KEYS, INDICES, [{ message: { toString: 1 } }, [[]], null]]));
+    const move = () => ["act", pick([...Array(12).keys()]), argument(), argument(), pick([0, 1, 2, 4, 996, 997, 998, 9000])];
+    for (let turn = 0; turn < 80; turn++) {
+      const [rule, call] = turn === 40 ? ["migrate", null] : ["move", move()];
+      const [before, where] = [running.seen(), `seed ${seed}, turn ${turn}: ${JSON.stringify(call)}\n${running.source}`];
+      running.run("move", move(), "guess", 1);
+      running.run(rule, call, "guess", 1);
+      running.order("undo");
+      const answer = running.run(rule, call);
+      assert.equal(deeper(3000, () => restarted.run(rule, call)), answer, where);
+      assert(isTaken(answer) || (rule === "move" && running.seen() === before), where);
+      if (isTaken(answer)) taken += Number(running.run(rule, call, "run", 1) === "");
+      if (rule === "migrate") restarted.version++;
+      restarted = restarted.restarted();
+      assert.deepEqual([restarted.save(), restarted.seen(), running.seen(1)], [running.save(), running.seen(), running.seen()], where);
+      assert.deepEqual(Object.keys(running.shell.states[0].l), Object.keys(restarted.shell.states[0].l), where);
+    }
+    assert.deepEqual(builtins(), pristine);
+  }
+  assert(taken > 1000, `only ${taken} moves were taken`);
+});
+
+test("any name is an ordinary key of an object that the same rule has stored", () => {
+  const rules = [
+    "this.d.x ??= {}; this.d.x[a] ??= {}; this.d.x[a][b] = 1",
+    "((this.d.x ??= {})[a] ??= {})[b] = 1",
+    "const d = (this.d = {}), x = (d.x = {}); if (!(a in x)) x[a] = {}; x[a][b] = 1",
+    "this.l = []; this.l.push({ x: null }); this.l[0].x = {}; (this.l[0].x[a] ??= {})[b] = 1; this.d = this.l.pop()",
+  ];
+  for (const [rule, key] of rules.flatMap((rule) => KEYS.map((key) => [rule, key]))) {
+    const game = playing(rule);
+    assert.equal(game.play(key, "error"), "");
+    assert.equal(game.restarted().save(), `{"d":{"x":{"${key}":{"error":1}}},"l":[]}`);
+  }
+});
+
+test("a move that writes to a built-in object or to the game's class is refused, and leaves no trace", () => {
+  const pristine = builtins();
+  const paths = [["__proto__", "error"], ["__proto__", "toString"], ["constructor", "hasOwn"], ["toString", "call"]];
+  for (const rule of ["const totals = {}; (totals[a] ??= {})[b] = 1", "this.l[a][b] = 1", "ctx.account[a][b] = 1"]) {
+    for (const path of paths) assert.match(playing(rule).play(...path), /inherited key|of undefined/);
+  }
+  assert.deepEqual(builtins(), pristine);
+  const game = playing("this[a][b] = 1");
+  assert.deepEqual([game.play("constructor", "moves"), game.play("act", "x"), game.play("d", "x")].map(isTaken), [false, false, true]);
+});
+
+test("a program may add to a built-in object between rules", (t) => {
+  const game = playing("this.l.push(this.l.added)");
+  game.play(0, 0);
+  Object.assign(Array.prototype, { added: 7 });
+  t.after(() => Reflect.deleteProperty(Array.prototype, "added"));
+  assert.equal(game.play(0, 0), "");
+});
+
+test("an object that the same rule has stored is still the rule's own, and its keys are sorted", () => {
+  const game = playing(`const bid = { who: 1, coins: 2 }; this.l.push(bid); bid.at = 3;
+    this.d = {}; for (let at = a; at > 0; at--) this.d["k" + at] = at;
+    ctx.tell([this.l[0] === bid, Object.keys(this.l[0]), String(Object.keys(this.d)) === String(Object.keys(this.d).sort())]);`);
+  for (const keys of [3, 500]) assert.deepEqual(JSON.parse(game.restarted().play(keys, 0)).asked.told, [[true, ["at", "coins", "who"], true]]);
+});
+
+test("an array refuses every key that its snapshot would drop, before a loop can meet it", () => {
+  for (const array of ["this.l", "(this.l = [])", "[]"]) {
+    const game = playing(`const l = ${array}; l[a] = 1; this.d.l = l; this.d.l.forEach(() => {})`);
+    for (const index of [-1, 0.5, 1, "x", 2 ** 32 - 2, 2 ** 32 - 1, 2 ** 32]) assert(!isTaken(game.play(index, 0)), `${array}[${index}]`);
+  }
+});
+
+test("a change through a setter is undone", () => {
+  const game = playing("this.gold = a; if (b) throw new Illegal('no')", "set gold(it) { this.d.gold = it; }");
+  game.play(90, false);
+  game.play(80, true);
+  assert.equal(game.save(), '{"d":{"gold":90},"l":[]}');
+});
+
+test("a state that grows deeper with each move is refused before it cannot be saved or migrated", () => {
+  const growths = ["end.next = { next: { next: {} } }", "end.next = this.l.pop() ?? {}; this.l.push({ next: { next: {} } })"];
+  for (const growth of growths) {
+    const { source } = playing(`let end = this.d; while (end.next) end = end.next; ${growth}`);
+    const game = new Copy(`const First = (() => { ${source} })(); return class extends First { static version = 2; static previous = First }`);
+    const answers = Array.from({ length: 400 }, () => game.play(0, 0));
+    assert.equal(answers[300], "");
+    assert.match(answers.at(-1)!, /nests too deeply/);
+    assert.equal(game.restarted().run("migrate", null), "");
+  }
+});
+
+/** The deepest recursion that a game takes, when its program has already used so many frames. */
+function deepest(game: Copy, frames: number): number {
+  let calls = 0;
+  for (let step = 2 ** 16; step >= 1; step /= 2) if (deeper(frames, () => game.play(calls + step, 0)) === "") calls += step;
+  return calls;
+}
+
+test("a game's methods nest as deeply in one program as in another", () => {
+  const game = playing("this.fill(a)", "fill(left) { [left - 1].forEach((it) => it > 0 && this.fill(it)); }");
+  assert.deepEqual([deepest(game, 0), deepest(game, 2000)], [999, 999]);
+});
+
+test("known_issue: a function that is no method of the game nests as deeply in one program as in another", () => {
+  const game = playing("const fill = (left) => left > 0 && !fill(left - 1); fill(a)");
+  assert.throws(() => assert.equal(new Set([0, 1000, 2000].map((it) => deepest(game, it))).size, 1), assert.AssertionError);
+});
+
+test("a migration reads sorted keys, and a later version's fields are checked at once", () => {
+  const second = (members: string) =>
+    new Copy(`class First extends Game { d = { b: { z: 1, y: 2 } } }
+      return class extends Game { static version = 2; static previous = First; ${members} }`);
+  const game = second("migrate(ctx, old) { this.keys = Object.keys(structuredClone(old.d).b); }");
+  game.run("migrate", null);
+  assert.equal(game.save(), '{"keys":["y","z"]}');
+  assert.throws(() => second("index = new Map()"), /cannot hold a Map/);
+});
+
+test("a snapshot has the bytes that release 427adc4f wrote, and those load", () => {
+  const pinned = String.raw`{"d":{"cat":{"7":null,"wood":1,"gold":[0,0.1],"axe":false},"ann":{"7":null,"wood":1,"gold":[0,0.1],"axe":true}},"l":[{"who":"ann","at":{"y":1,"x":"\ud800é"}},{"who":"cat","at":{"y":1,"x":"\ud800é"}},{"who":"bob","at":{"y":1,"x":"\ud800é"}}]}`;
+  const game = playing(`const stock = (this.d[a] ??= { wood: 1, gold: [-0, 0.1] }); stock.axe = b; stock[7] = null;
+    this.l.unshift({ who: a, at: { y: 1, x: "\\ud800é" } }); if (b) delete this.d.bob`);
+  for (const [name, flag] of [["bob", false], ["cat", false], ["ann", true]]) game.play(name, flag);
+  assert.equal(game.save(), pinned);
+  assert.equal(game.restarted().save(), pinned);
+});
