@@ -10,9 +10,9 @@ from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
 from ._options import CurrentSettings, Options, Settings, SettingsChange
 from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
+from ._record import Record
 from ._rules import Context, Game, Illegal, Reveal, move
 from ._session import Move, News, Outcome, Session
-from ._state import Record
 from ._types import (
     Cause,
     Cursor,

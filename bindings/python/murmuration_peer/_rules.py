@@ -7,27 +7,44 @@ import inspect
 import json
 import logging
 import re
-import types
-import typing
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import cache
 from typing import Any, ClassVar, TypeVar
 
+from ._arguments import read_move, signatures
+from ._changes import Change, borrow
+from ._containers import LISTS
+from ._interpreter import with_spare_stack, within_about, within_exactly
+from ._names import name_of
+from ._record import Record
+from ._sets import SETS, in_order
 from ._state import (
-    Change,
-    Record,
-    adopt,
+    MAX_STATE_DEPTH,
+    MAX_VALUE_DEPTH,
+    Encoder,
     decode,
+    decode_record,
     encode,
-    encode_fields,
-    make_record,
+    encoder,
     transact,
     undo,
 )
 
 _F = TypeVar("_F", bound=Callable[..., None])
-to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
+_Limit = Callable[[int, Callable[[], object]], None]
+
+
+def _for_json(value: Any) -> Any:
+    if type(value) in LISTS or type(value) in SETS:
+        return in_order(value) if type(value) is set else [*value]
+    if isinstance(value, Record):
+        return vars(value)
+    raise TypeError(f"JSON has no {type(value).__name__}")
+
+
+to_json = json.JSONEncoder(
+    separators=(",", ":"), allow_nan=False, check_circular=False, default=_for_json
+).encode
 
 
 class Illegal(Exception):
@@ -52,6 +69,8 @@ class Game(Record):
     version: ClassVar[int] = 1
     previous: ClassVar[type[Game] | None] = None
     """The class of the version before, which plays until the owner activates this one."""
+    recursion_limit: ClassVar[int] = 1000
+    """How many calls a rule may nest, whatever the program's own limit is."""
 
     def start(self, ctx: Context) -> None:
         """Runs once, at the world's beginning."""
@@ -120,13 +139,14 @@ class Context:
 
     def tell(self, news: Any) -> None:
         """Tells the player's screen what has happened, as news of the type "told"."""
-        self._told.append(json.loads(to_json(adopt(news))))
+        Encoder(repr).value(news, MAX_VALUE_DEPTH)  # it must be what a state could hold
+        self._told.append(json.loads(to_json(news)))
 
     def _set_timer(self, wish: dict[str, Any], rule: Any, arguments: tuple[Any, ...]) -> None:
         game = getattr(rule, "__self__", None)
         if not isinstance(game, Game) or getattr(game, rule.__name__, None) != rule:
             raise TypeError("a timer runs a method of the game, such as `self.close`")
-        self._timers.append((wish, [rule.__name__, *encode(adopt(list(arguments)))]))
+        self._timers.append((wish, [rule.__name__, *encode(list(arguments), type(game))]))
 
 
 def _whole_ms(ms: float) -> int:
@@ -135,40 +155,34 @@ def _whole_ms(ms: float) -> int:
     return int(ms)
 
 
-def _fits(value: Any, hint: Any) -> bool:
-    """Whether a value from JSON is of an annotated type."""
-    origin, parts = typing.get_origin(hint), typing.get_args(hint)
-    if origin is None:
-        return hint in (type(value), Any, object) or (hint is float and type(value) is int)
-    if origin is typing.Literal:
-        return any(type(it) is type(value) and it == value for it in parts)
-    if origin in (typing.Union, types.UnionType):
-        return any(_fits(value, it) for it in parts)
-    items = value.values() if type(value) is dict else value
-    return type(value) is origin and all(_fits(it, parts[-1]) for it in items)
+def _words(describe: Callable[[object], str], error: Exception) -> str:
+    """An error may hold a player's value that has no text, such as a huge number."""
+    try:
+        return describe(error).encode(errors="replace").decode()
+    except (ValueError, RecursionError):
+        return type(error).__name__
 
 
-def _read_signatures(game: type[Game]) -> dict[str, tuple[int, list[Any]]]:
-    """For each move, how many arguments it needs, and the types of those that it takes."""
-    found = {}
-    for name, rule in inspect.getmembers(game, lambda it: hasattr(it, "is_move")):
-        parameters = list(inspect.signature(rule).parameters.values())[2:]
-        hints = typing.get_type_hints(rule)
-        needed = sum(it.default is it.empty for it in parameters)
-        found[name] = needed, [hints.get(it.name, Any) for it in parameters]
-    return found
+def _lacked_stack(error: BaseException | None) -> bool:
+    while error is not None and not isinstance(error, RecursionError):
+        error = error.__context__
+    return error is not None
 
 
-_signatures: Callable[[Any], dict[str, tuple[int, list[Any]]]] = cache(_read_signatures)
+def _new_state(game: Any) -> Any:
+    signatures(game)
+    return decode_record(game, encoder(game).fields(game(), MAX_STATE_DEPTH), game)
 
 
-def is_move(game: type[Game], call: Any) -> bool:
-    name = call[0] if type(call) is list and call else None
-    if type(name) is not str or name not in _signatures(game):
-        return False
-    needed, hints = _signatures(game)[name]
-    fit = (type(it) is hint or _fits(it, hint) for it, hint in zip(call[1:], hints, strict=False))
-    return needed < len(call) <= len(hints) + 1 and all(fit)
+def _migrated(state: Game, game: type[Game], ctx: Context, limit: _Limit) -> Any:
+    """The old state's records keep their names, and so get the new version's classes."""
+    names: dict[type, str] = {}
+    survey = Encoder(lambda it: names.setdefault(it, name_of(it, type(state))))
+    with_spare_stack(lambda: survey.fields(state, None))
+    new, old = borrow(game()), with_spare_stack(lambda: copy.deepcopy(state))
+    limit(game.recursion_limit, lambda: new.migrate(ctx, old))
+    saver = Encoder(lambda it: names.get(it) or name_of(it, game))
+    return with_spare_stack(lambda: decode_record(game, saver.fields(new, MAX_STATE_DEPTH), game))
 
 
 class Shell:
@@ -180,70 +194,78 @@ class Shell:
             if older.version != game.version - 1:
                 raise TypeError(f"the version of {game.__name__} must be {older.version + 1}")
             self.classes[older.version] = older
-        for game in self.classes.values():
-            _signatures(game)
+        # A later version's mistakes must not wait for its activation.
+        states = with_spare_stack(lambda: [*map(_new_state, self.classes.values())])
         self.versions = [min(self.classes), newest.version]
-        self.states: list[Any] = [adopt(self.classes[min(self.classes)]()), None]
+        self.states: list[Any] = [states[-1], None]
         self.interruption: BaseException | None = None
         self._guesses: list[Change] = []
         self._before_guesses: Any = None
 
     def __call__(self, order: str) -> str:
         try:
-            return self._obey(json.loads(order))
+            return self._obey(order)
         except BaseException as error:
             self.interruption = error
             raise
 
-    def _obey(self, order: list[Any]) -> str:
+    def _obey(self, text: str) -> str:
+        if text.startswith(('["run"', '["guess"')):
+            return self._run(text, within_about)
+        return with_spare_stack(lambda: self._keep(json.loads(text)))
+
+    def _keep(self, order: list[Any]) -> str:
         match order:
-            case ["run" | "guess" as verb, index, rule, call, context]:
-                return self._run(verb == "guess", index, rule, call, Context(*context))
             case ["save"]:
-                return to_json(encode_fields(self.states[0]))
+                return to_json(encoder(type(self.states[0])).fields(self.states[0], None))
             case ["load", index, version, saved]:
                 game = self.classes[version]
-                fields = vars(adopt(game())) if saved is None else decode(saved, game.__module__)
-                self.states[index] = make_record(game, fields)
-                self._guesses, self._before_guesses = [], None
+                state = _new_state(game) if saved is None else decode_record(game, saved, game)
+                self.states[index], self._guesses, self._before_guesses = state, [], None
             case ["undo"]:
                 undo(self._guesses)
                 if self._before_guesses is not None:
                     self.states[1], self._before_guesses = self._before_guesses, None
         return ""
 
-    def _run(self, is_guess: bool, index: int, rule: str, call: Any, ctx: Context) -> str:
-        game = self.states[index]
-        if rule == "move" and not is_move(type(game), call):
+    def _run(self, text: str, limit: _Limit) -> str:
+        verb, index, rule, call, facts = json.loads(text)
+        state, ctx = self.states[index], Context(*facts)
+        game = type(state)
+        if rule == "move" and (call := read_move(game, call)) is None:
             return '"malformed"'
 
         def run() -> None:
             if rule == "migrate":
-                new = self.classes[type(game).version + 1]()
-                new.migrate(ctx, copy.deepcopy(game))
-                self.states[index] = adopt(new)
+                self.states[index] = _migrated(state, self.classes[game.version + 1], ctx, limit)
             else:
-                name, *arguments = (
-                    decode(call, game.__module__) if rule == "timer" else call or [rule]
-                )
-                getattr(game, name)(ctx, *arguments)
+                limit(game.recursion_limit, play)
+
+        def play() -> None:
+            name, *arguments = decode(call, game) if rule == "timer" else call or [rule]
+            getattr(state, name)(ctx, *arguments)
 
         try:
-            changes = transact(run)
-        except Illegal as refusal:
-            return to_json({"illegal": str(refusal).encode(errors="replace").decode()})
+            changes = transact(run, game)
         except MemoryError:  # other machines may have had room, so this is no refusal
             raise
-        except Exception as error:
-            if index == 0:
-                logging.getLogger(__package__).warning(
-                    "a rule failed: %s", call or rule, exc_info=True
-                )
-            return to_json({"failed": ascii(error)})
-        if is_guess:
-            self._guesses += changes
-            if self._before_guesses is None:
-                self._before_guesses = game
-        if index == 0 and (ctx._timers or ctx._told):
-            return to_json({"asked": {"timers": ctx._timers, "told": ctx._told}})
-        return ""
+        except Exception as error:  # noqa: BLE001
+            failure = error
+        else:
+            if verb == "guess":
+                self._guesses += changes
+                if self._before_guesses is None:
+                    self._before_guesses = state
+            if index == 0 and (ctx._timers or ctx._told):
+                return to_json({"asked": {"timers": ctx._timers, "told": ctx._told}})
+            return ""
+        if limit is within_about and _lacked_stack(failure):
+            return self._run(text, within_exactly)
+        if isinstance(failure, Illegal):
+            return to_json({"illegal": with_spare_stack(lambda: _words(str, failure))})
+        if index == 0:
+            log = logging.getLogger(__package__)
+            with_spare_stack(
+                lambda: log.warning("a rule failed: %s", call or rule, exc_info=failure)
+            )
+        return to_json({"failed": _words(ascii, failure)})

@@ -13,9 +13,11 @@ from dataclasses import dataclass
 from os import fspath
 from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar
 
+from ._arguments import read_move
+from ._interpreter import signals_held
 from ._options import Path
 from ._peer import Peer, _Calls, _error, _plain
-from ._rules import Game, Shell, is_move, to_json
+from ._rules import Game, Shell, to_json
 from ._types import StillPending, Stopped
 
 if TYPE_CHECKING:
@@ -142,7 +144,8 @@ class Session(Generic[G]):
     @property
     def predicted(self) -> G:
         """The state with the moves that are on their way, to draw."""
-        state: G = self._shell.states[self._ask("call", "predict")]
+        with self.lock, signals_held():
+            state: G = self._shell.states[self._ask("call", "predict")]
         return state
 
     def show_tentative(self, is_wanted: bool = True) -> None:
@@ -152,7 +155,7 @@ class Session(Generic[G]):
     def play(self, name: str, *arguments: Any) -> Move:
         """Puts a move in the outbox. It has exactly one turn, after the player's earlier moves."""
         call = json.loads(to_json([name, *arguments]))
-        if not any(is_move(game, call) for game in self._shell.classes.values()):
+        if not any(read_move(game, call) for game in self._shell.classes.values()):
             raise TypeError(f"no @move of this game fits {name}{arguments}")
         return self._post({"play": call})
 
@@ -232,7 +235,7 @@ class Session(Generic[G]):
             return ask(self.peer._calls, self._shell, verb, request)
 
     def _post(self, request: dict[str, Any]) -> Move:
-        with self.lock:
+        with self.lock, signals_held():
             made = Move(self, self._ask("call", request))
             self._open[made.id] = made
             self.unsettled += 1
@@ -249,6 +252,7 @@ class Session(Generic[G]):
                     return
             yield self.peer._call("game_changed", _plain, seen=seen)
 
+    @signals_held()
     def _advance(self) -> int:
         update = self._ask("call", "update")
         self.position, self.time_ms = update["position"], update["time_ms"]

@@ -1,367 +1,222 @@
-"""A game's state: containers that note how to undo each change, and their JSON.
+"""A game's state: its JSON, and the rules that change it.
 
-Undoing a rule thus costs what the rule changed, however large the state is. Whatever a rule stored
-is copied when the rule ends, so no two parts of the state are one object, as after a snapshot.
+Whatever a rule has stored is saved and loaded when the rule ends. So the state holds only what a
+snapshot would give, and no two of its parts are one object. Undoing a rule costs what the rule
+changed, however large the state is.
 """
 
 from __future__ import annotations
 
-import itertools
 import math
-import threading
-from collections import UserList
-from collections.abc import Callable, Iterable, Iterator, MutableMapping, MutableSet
-from typing import Any, SupportsIndex
+import re
+from collections.abc import Callable, Hashable, Iterable
+from typing import Any
 
-_MAX_DEPTH = 64
+from . import _names
+from ._changes import ABSENT, PLAIN, Change, borrow, give_back, running
+from ._containers import LISTS, StoredDict, StoredList, make_dict
+from ._interpreter import with_spare_stack
+from ._record import Record, give_fields, records_in, require_field_name
+from ._sets import SETS, StoredSet, in_order
+
+MAX_VALUE_DEPTH = 64
+MAX_STATE_DEPTH = 200  # a record takes three levels of JSON, and some Pythons parse only 800
 _MAX_INT_BITS = 2000  # every Python turns this many into text
-_ABSENT: Any = object()
-
-# A container, a key or slice of it, what was there, and the values that a list was given.
-Change = tuple[Any, Any, Any, list[Any] | None]
-
-
-class _Running(threading.local):
-    changes: list[Change] | None = None
-
-
-_running = _Running()
-_ranks = itertools.count()
-_records: dict[str, list[type[Record]]] = {}
-
-
-def _note(*change: Any) -> None:
-    changes = _running.changes
-    if changes is None:
-        raise RuntimeError("only a rule may change the state; make a move instead")
-    changes.append(change)
-
-
-class Record:
-    """The base of any class whose objects are kept in a game's state. It may be a dataclass."""
-
-    __slots__ = ("__dict__", "_is_stored")
-    __hash__ = None  # type: ignore[assignment]
-    _is_stored: bool
-
-    def __init_subclass__(cls) -> None:
-        for name, value in vars(cls).items():
-            if isinstance(value, dict | list | set) and not (name.isupper() or "__" in name):
-                raise TypeError(f"set `{name}` in __init__, or name it in capitals if it is fixed")
-        _records.setdefault(cls.__name__, []).append(cls)
-
-    def __new__(cls, *_: Any, **__: Any) -> Any:
-        record = super().__new__(cls)
-        object.__setattr__(record, "_is_stored", False)
-        return record
-
-    def _set(self, name: str, value: Any = _ABSENT) -> None:
-        if self._is_stored:
-            _note(vars(self), name, vars(self).get(name, _ABSENT), None)
-        if value is _ABSENT:
-            object.__delattr__(self, name)
-        else:
-            object.__setattr__(self, name, value)
-
-    def __getstate__(self) -> dict[str, Any]:
-        return vars(self)
-
-
-# Set here, so that type checkers still report a misspelt attribute.
-for _name in ("__setattr__", "__delattr__"):
-    setattr(Record, _name, Record._set)
-
-
-class _Dict(dict[Any, Any]):
-    # Each key's rank in the order, kept from the first deletion on, so that one can be undone.
-    __slots__ = ("_order",)
-    _order: dict[Any, tuple[int, Any]]
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        old = self.get(key, _ABSENT)
-        _note(self, key, old, None)
-        if old is _ABSENT and hasattr(self, "_order"):
-            _note(self._order, key, _ABSENT, None)
-            self._order[key] = next(_ranks), key
-        dict.__setitem__(self, key, value)
-
-    def __delitem__(self, key: Any) -> None:
-        if not hasattr(self, "_order"):
-            self._order = {it: (next(_ranks), it) for it in self}
-        _, key = place = self._order[key]
-        _note(self, key, self[key], None)
-        _note(self._order, key, place, None)
-        del self._order[key]
-        dict.__delitem__(self, key)
-
-    def pop(self, key: Any, *default: Any) -> Any:
-        if key not in self:
-            return dict.pop(self, key, *default)
-        value = self[key]
-        del self[key]
-        return value
-
-    def popitem(self) -> tuple[Any, Any]:
-        key = next(reversed(self), _ABSENT)
-        return key, self.pop(key)
-
-    def __ior__(self, other: Any) -> Any:  # type: ignore[misc]
-        self.update(other)
-        return self
-
-    def __reduce_ex__(self, _: SupportsIndex) -> Any:
-        return dict, (dict(self),)
-
-    clear = MutableMapping.clear
-    update = MutableMapping.update
-    setdefault = MutableMapping.setdefault
-
-
-class _List(UserList[Any]):
-    """It is no `list`, since `heapq` would change one without a note."""
-
-    def __init__(self, items: list[Any]) -> None:
-        self.data = items
-
-    def _tail(self, index: Any, given: list[Any]) -> list[Any]:
-        """The items, once it is noted that those from `index` on are about to change."""
-        start = 0 if isinstance(index, slice) else slice(index, None).indices(len(self.data))[0]
-        _note(self.data, slice(start, None), self.data[start:], given)
-        return self.data
-
-    def __getitem__(self, index: Any) -> Any:
-        return self.data[index]
-
-    def __iter__(self) -> Iterator[Any]:
-        return iter(self.data)
-
-    def __add__(self, other: Iterable[Any]) -> Any:
-        return [*self.data, *other]
-
-    def copy(self) -> Any:
-        return self.data.copy()
-
-    def __setitem__(self, index: Any, value: Any) -> None:
-        if isinstance(index, slice):
-            self._tail(0, value := list(value))
-        else:
-            _note(self.data, range(len(self))[index], self[index], [value])
-        self.data[index] = value
-
-    def __delitem__(self, index: Any) -> None:
-        del self._tail(index, [])[index]
-
-    def insert(self, i: Any, item: Any) -> None:
-        self._tail(i, [item]).insert(i, item)
-
-    def extend(self, other: Iterable[Any]) -> None:
-        given = list(other)
-        self._tail(len(self.data), given).extend(given)
-
-    def append(self, item: Any) -> None:
-        self.insert(len(self.data), item)
-
-    def pop(self, i: Any = -1) -> Any:
-        return self._tail(i, []).pop(i)
-
-    def remove(self, item: Any) -> None:
-        del self[self.index(item)]
-
-    def clear(self) -> None:
-        del self[:]
-
-    def reverse(self) -> None:
-        self._tail(0, []).reverse()
-
-    def sort(self, /, *_: Any, **how: Any) -> None:
-        self._tail(0, []).sort(**how)
-
-    def __iadd__(self, other: Iterable[Any]) -> Any:
-        self.extend(other)
-        return self
-
-    def __imul__(self, times: SupportsIndex) -> Any:
-        self[:] = self.data * times
-        return self
-
-    def __reduce_ex__(self, _: SupportsIndex) -> Any:
-        return list, (self.data,)
-
-    __copy__ = copy
-
-
-def _sort_key(item: Any) -> tuple[str, Any]:
-    kind = "number" if isinstance(item, int | float) else type(item).__name__
-    return kind, tuple(map(_sort_key, item)) if kind == "tuple" else item
-
-
-class _Set(MutableSet[Any]):
-    """It iterates in sorted order, since a built-in set's order differs between programs."""
-
-    def __init__(self, items: Iterable[Any] = ()) -> None:
-        self._items = {it: it for it in items}
-
-    def __contains__(self, item: object) -> bool:
-        return item in self._items
-
-    def __iter__(self) -> Iterator[Any]:
-        return iter(sorted(self._items, key=_sort_key))
-
-    def __len__(self) -> int:
-        return len(self._items)
-
-    def __repr__(self) -> str:
-        return f"set({list(self)})"
-
-    def __reduce_ex__(self, _: SupportsIndex) -> Any:
-        return set, (list(self),)
-
-    def add(self, value: Any) -> None:
-        if value not in self._items:
-            _note(self._items, value, _ABSENT, None)
-            self._items[value] = value
-
-    def discard(self, value: Any) -> None:
-        if (own := self._items.get(value, _ABSENT)) is not _ABSENT:
-            _note(self._items, own, own, None)
-            del self._items[own]
-
-    def clear(self) -> None:
-        for item in self:
-            self.discard(item)
-
-    update = MutableSet.__ior__
-    union = MutableSet.__or__
-    intersection = MutableSet.__and__
-    difference = MutableSet.__sub__
-
-
-def make_record(cls: type[Record], fields: dict[str, Any]) -> Any:
-    record = Record.__new__(cls)
-    vars(record).update(fields)
-    object.__setattr__(record, "_is_stored", True)
-    return record
-
-
-def adopt(value: Any, depth: int = 0) -> Any:
-    """A copy that the state can hold. It raises an error for whatever a snapshot would change."""
+_SPLIT_CHARACTER = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would join the halves
+
+
+class Encoder:
+    """Turns values into JSON's types. What JSON lacks is an object whose only key is "$".
+
+    It raises an error for whatever would not load as it is. With `room` of None it checks no
+    limits, so that a state can always be saved.
+    """
+
+    def __init__(self, name_of: Callable[[type], str]) -> None:
+        self._name_of = name_of
+
+    def value(self, value: Any, room: int | None) -> Any:
+        kind = type(value)
+        if kind in PLAIN:
+            return value if room is None else _checked(value)
+        if kind is bytes:
+            return {"$": ["bytes", value.hex()]}
+        if room is not None and (room := room - 1) < 0:
+            raise ValueError("a value contains itself, or nests too deeply to keep in the state")
+        if kind in LISTS:
+            return self._all(value, room)
+        if kind is dict or isinstance(value, StoredDict):
+            keys, values = self._keys(value, room), self._all(value.values(), room)
+            if "$" not in value and set(map(type, keys)) <= {str}:
+                return dict(zip(keys, values, strict=True))
+            return {"$": ["dict", keys, values]}
+        if kind is tuple:
+            return {"$": ["tuple", self._all(value, room)]}
+        if kind in SETS:
+            return {"$": ["set", self._keys(in_order(value) if kind is set else [*value], room)]}
+        if isinstance(value, Record):
+            return {"$": ["record", self._name_of(kind), self.fields(value, room)]}
+        raise TypeError(
+            f"the state cannot hold a {kind.__name__}; use None, bool, int, float, str, bytes, "
+            "tuple, list, set, dict or a subclass of Record"
+        )
+
+    def fields(self, record: Record, room: int | None) -> dict[str, Any]:
+        fields = vars(record)
+        for name in () if room is None else fields:
+            require_field_name(_checked(name))
+        names = sorted(fields)
+        return dict(zip(names, self._all(map(fields.get, names), room), strict=True))
+
+    def _all(self, values: Iterable[Any], room: int | None) -> list[Any]:
+        return [it if room is None and type(it) in PLAIN else self.value(it, room) for it in values]
+
+    def _keys(self, keys: Iterable[Any], room: int | None) -> list[Any]:
+        for record in () if room is None else records_in(tuple(keys)):
+            if isinstance(record, Hashable) and type(record).__eq__ is object.__eq__:
+                name = type(record).__name__
+                raise TypeError(
+                    f"a {name} is unequal to its copy, so it cannot be a key or in a set"
+                )
+        return self._all(keys, room)
+
+
+def _checked(value: Any) -> Any:
     kind = type(value)
-    if kind is str or kind is bool or kind is bytes or value is None:
+    if kind is str:
+        if not value.isascii() and _SPLIT_CHARACTER.search(value):
+            raise ValueError("the state cannot hold a string with both halves of a surrogate pair")
+    elif (kind is int and value.bit_length() > _MAX_INT_BITS) or (
+        kind is float and not math.isfinite(value)
+    ):
+        raise ValueError("a number is too large to keep in the state")
+    return value
+
+
+def encoder(game: Any) -> Encoder:
+    return Encoder(lambda kind: _names.name_of(kind, game))
+
+
+def encode(value: Any, game: Any = None, room: int = MAX_VALUE_DEPTH) -> Any:
+    """A value of at most `room` levels as JSON's types, for the class `game`."""
+    return encoder(game).value(value, room)
+
+
+def decode(value: Any, game: Any, depth: int = 0) -> Any:
+    """The inverse of `encode`, for a container that is `depth` levels below the root."""
+    if type(value) in PLAIN:
         return value
-    if kind is int or kind is float:
-        if value.bit_length() > _MAX_INT_BITS if kind is int else not math.isfinite(value):
-            raise ValueError("a number is too large to keep in the state")
-        return value
-    if (depth := depth + 1) > _MAX_DEPTH:
-        raise ValueError("a value contains itself, or nests too deeply to keep in the state")
-    if kind is dict or kind is _Dict:
-        return _Dict({adopt(key, depth): adopt(it, depth) for key, it in value.items()})
-    if kind in _SEQUENCES:
-        return _SEQUENCES[kind]([adopt(it, depth) for it in value])
-    if isinstance(value, Record):
-        return make_record(kind, {name: adopt(it, depth) for name, it in vars(value).items()})
-    raise TypeError(
-        f"the state cannot hold a {kind.__name__}; use None, bool, int, float, str, bytes, "
-        "tuple, list, set, dict or a subclass of Record"
-    )
+    depth += 1
+    if type(value) is list:
+        return StoredList(_decode_all(value, game, depth), depth)
+    if "$" not in value:
+        return make_dict(zip(value, _decode_all(value.values(), game, depth), strict=True), depth)
+    match value["$"]:
+        case ["dict", keys, values]:
+            keys, values = _decode_keys(keys, game, depth), _decode_all(values, game, depth)
+            return make_dict(zip(keys, values, strict=True), depth)
+        case ["bytes", digits]:
+            return bytes.fromhex(digits)
+        case ["record", name, fields]:
+            return decode_record(_names.find(name, game), fields, game, depth)
+        case ["tuple", items]:
+            return tuple(_decode_all(items, game, depth))
+        case ["set", items]:
+            return StoredSet({it: it for it in _decode_keys(items, game, depth)}, depth)
+    raise ValueError("this is not a state that a game in Python saved")
 
 
-_SEQUENCES: dict[type, Any] = {list: _List, _List: _List, set: _Set, _Set: _Set, tuple: tuple}
-_PLAIN = {str, int, float, bool, type(None)}
+def decode_record(kind: type, fields: dict[str, Any], game: Any, depth: int = 0) -> Any:
+    items = zip(fields, _decode_all(fields.values(), game, depth), strict=True)
+    return give_fields(object.__new__(kind), items, depth)
 
 
-def transact(rule: Callable[[], object]) -> list[Change]:
+def _decode_all(values: Iterable[Any], game: Any, depth: int) -> list[Any]:
+    return [it if type(it) in PLAIN else decode(it, game, depth) for it in values]
+
+
+def _decode_keys(saved: list[Any], game: Any, depth: int) -> list[Any]:
+    keys = _decode_all(saved, game, depth)
+    for key in keys:
+        for record in () if type(key) in PLAIN else records_in(key):
+            fields: Any = vars(record)
+            fields.key = key
+    return keys
+
+
+def _room(depth: int) -> int:
+    return min(MAX_VALUE_DEPTH, MAX_STATE_DEPTH - depth)
+
+
+def adopt(value: Any, game: Any = None, depth: int = 0) -> Any:
+    """The copy of a value that a snapshot would give."""
+    if type(value) in PLAIN:
+        return _checked(value)
+    return decode(encode(value, game, _room(depth)), game, depth)
+
+
+def transact(rule: Callable[[], object], game: Any = None) -> list[Change]:
     """Runs a rule, and returns its changes. If it raises anything, it has changed nothing."""
+
+    def adopt_key(key: Any, depth: int) -> Any:
+        if type(key) in PLAIN:
+            return _checked(key)
+        (own,) = adopt({key: None}, game, depth - 1)
+        if isinstance(key, Record) and borrow(key).__dict__.depth is None:
+            object.__setattr__(
+                key, "__dict__", vars(own)
+            )  # the rule may go on to change its record
+        return own
+
     changes: list[Change] = []
-    _running.changes = changes
+    running.changes, running.loans, running.adopt_key = changes, {}, adopt_key
     try:
         rule()
-        _adopt_stored(changes)
+        running.changes = None
+        _adopt_stored(changes, game)
     except BaseException:
         undo(changes)
         raise
     finally:
-        _running.changes = None
+        running.changes = None
+        give_back()
     return changes
 
 
-def _adopt_stored(changes: list[Change]) -> None:
+def _adopt_stored(changes: list[Change], game: Any) -> None:
+    def copy(value: Any, depth: Any) -> Any:
+        if type(value) in PLAIN:
+            return _checked(value)
+        return with_spare_stack(lambda: adopt(value, game, depth))
+
     lists: dict[int, list[Change]] = {}
     for change in changes:
-        container, key, old, given = change
+        container, key, old, given, depth = change
         if given is not None:
             lists.setdefault(id(container), []).append(change)
-        elif (value := container.get(key, old)) is not old:
-            dict.__setitem__(container, adopt(key), adopt(value))
+        elif depth is not None and (value := container.get(key, old)) is not old:
+            dict.__setitem__(container, key, copy(value, depth))
     for its_changes in lists.values():
-        items = its_changes[0][0]
-        ids = {id(it) for *_, given in its_changes for it in given or ()}
+        items, *_, depth = its_changes[0]
+        ids = {id(it) for change in its_changes for it in change[3] or ()}
         tail = min((it[1].start for it in its_changes if type(it[1]) is slice), default=len(items))
         replaced = {it[1] for it in its_changes if type(it[1]) is int and it[1] < tail}
         for index in (*replaced, *range(tail, len(items))) if ids else ():
             if id(items[index]) in ids:
-                list.__setitem__(items, index, adopt(items[index]))
+                items[index] = copy(items[index], depth)
 
 
 def undo(changes: list[Change]) -> None:
-    reordered: dict[int, _Dict] = {}
-    for container, key, old, given in reversed(changes):
+    reordered: dict[int, StoredDict] = {}
+    for container, key, old, given, _ in reversed(changes):
         if given is not None:
-            list.__setitem__(container, key, old)
-        elif old is _ABSENT:
+            container[key] = old
+        elif old is ABSENT:
             dict.pop(container, key, None)
         else:
-            if key not in container and type(container) is _Dict:
+            if key not in container and isinstance(container, StoredDict):
                 reordered[id(container)] = container
             dict.__setitem__(container, key, old)
     for it in reordered.values():
-        items = {key: it[key] for key in sorted(it, key=it._order.__getitem__)}
-        dict.clear(it)
-        dict.update(it, items)
+        it.reorder()
     changes.clear()
-
-
-def encode(value: Any) -> Any:
-    """An adopted value as JSON's types. What JSON lacks is an object whose only key is "$"."""
-    kind = type(value)
-    if kind is _Dict:
-        if "$" not in value and set(map(type, value)) <= {str}:
-            return {key: it if type(it) in _PLAIN else encode(it) for key, it in value.items()}
-        return {"$": ["dict", _encode_all(value), _encode_all(value.values())]}
-    if kind is _List:
-        return _encode_all(value)
-    if kind is tuple or kind is _Set:
-        return {"$": ["tuple" if kind is tuple else "set", _encode_all(value)]}
-    if kind is bytes:
-        return {"$": ["bytes", value.hex()]}
-    return value if kind in _PLAIN else {"$": ["record", kind.__name__, encode_fields(value)]}
-
-
-def _encode_all(values: Iterable[Any]) -> list[Any]:
-    return [it if type(it) in _PLAIN else encode(it) for it in values]
-
-
-def encode_fields(record: Record) -> dict[str, Any]:
-    fields = sorted(vars(record).items())
-    return {name: it if type(it) in _PLAIN else encode(it) for name, it in fields}
-
-
-def decode(value: Any, module: str) -> Any:
-    """The inverse of `encode`. Of two classes with one name, that of the game's `module` counts."""
-    if type(value) is list:
-        return _List([it if type(it) in _PLAIN else decode(it, module) for it in value])
-    if "$" not in value:
-        return _Dict(
-            {k: it if type(it) in _PLAIN else decode(it, module) for k, it in value.items()}
-        )
-    match value["$"]:
-        case ["dict", keys, values]:
-            return _Dict(zip(decode(keys, module), decode(values, module), strict=True))
-        case ["bytes", digits]:
-            return bytes.fromhex(digits)
-        case ["record", name, fields]:
-            cls = max(reversed(_records[name]), key=lambda it: it.__module__ == module)
-            return make_record(cls, decode(fields, module))
-        case [kind, items]:
-            return (tuple if kind == "tuple" else _Set)(decode(items, module))
-    raise ValueError("this is not a state that a game in Python saved")

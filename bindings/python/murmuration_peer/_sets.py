@@ -1,0 +1,167 @@
+"""The sets of a game's state, and their order."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+from collections.abc import Callable, Iterable, Iterator, MutableSet
+from typing import Any, SupportsIndex
+
+from ._changes import ABSENT, Loan, borrow, borrowers, open_changes, running
+from ._containers import StoredList, restorer
+from ._record import Record, records_in
+
+
+def _content(item: Any) -> tuple[Any, ...]:
+    """A key by which any two values can be ordered."""
+    if isinstance(item, int | float):
+        return "number", item
+    if isinstance(item, str | bytes):
+        return type(item).__name__, item
+    if isinstance(item, Record):
+        kind = type(item)
+        return (
+            kind.__name__,
+            _content(sorted(vars(item).items())),
+            kind.__module__,
+            kind.__qualname__,
+        )
+    if isinstance(item, set | StoredSet):
+        return "set", sorted(map(_content, item))
+    if isinstance(item, tuple | list | StoredList | dict):
+        return "tuple", [*map(_content, item.items() if isinstance(item, dict) else item)]
+    return (type(item).__name__,)
+
+
+def _own_order(item: Any) -> tuple[str, Any]:
+    kind = "number" if isinstance(item, int | float) else type(item).__name__
+    return kind, tuple(map(_own_order, item)) if kind == "tuple" else item
+
+
+def in_order(members: Iterable[Any]) -> list[Any]:
+    """A set's members, sorted. Records go by their own `<`, and where that is silent by content."""
+    items = sorted(members, key=_content)
+    if next(records_in(tuple(items)), None) is not None:
+        with contextlib.suppress(Exception):
+            return sorted(items, key=_own_order)
+    return items
+
+
+class SortedSet(set[Any]):
+    """A copy of a stored set, or what an operator has made of one."""
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(in_order(set.__iter__(self)))
+
+    def pop(self) -> Any:
+        self.remove(first := next(iter(self), "pop from an empty set"))
+        return first
+
+
+def _sorted_result(method: Callable[..., Any]) -> Callable[..., Any]:
+    def sorted_result(*sets: Any) -> Any:
+        result = method(*sets)
+        return SortedSet(result) if type(result) is set else result
+
+    return sorted_result
+
+
+for _name in ("copy", "union", "intersection", "difference", "symmetric_difference"):
+    setattr(SortedSet, _name, _sorted_result(getattr(set, _name)))
+for _name in ("or", "and", "sub", "xor", "ror", "rand", "rsub", "rxor"):
+    setattr(SortedSet, f"__{_name}__", _sorted_result(getattr(set, f"__{_name}__")))
+
+
+class StoredSet(MutableSet[Any]):
+    """It iterates in sorted order, since a built-in set's order differs between programs."""
+
+    def __init__(self, items: Any, depth: int = 0) -> None:
+        """`items` has each member as both key and value."""
+        self._items, self._depth = items, depth
+
+    def __contains__(self, item: object) -> bool:
+        return item in self._items
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(in_order(self._items))
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __repr__(self) -> str:
+        return f"set({list(self)})"
+
+    def __reduce_ex__(self, _: SupportsIndex) -> Any:
+        return set if running.changes is None else SortedSet, (list(self),)
+
+    @classmethod
+    def _from_iterable(cls, it: Iterable[Any]) -> Any:
+        return SortedSet(it)
+
+    def add(self, value: Any) -> None:
+        if value not in self._items:
+            changes, own = open_changes(), running.adopt_key(value, self._depth)
+            changes.append((self._items, own, ABSENT, None, None))
+            self._items[own] = own
+
+    def discard(self, value: Any) -> None:
+        if (own := self._items.get(value, ABSENT)) is not ABSENT:
+            open_changes().append((self._items, own, own, None, None))
+            del self._items[own]
+
+    def clear(self) -> None:
+        self.difference_update(self._items)
+
+    def copy(self) -> Any:
+        return SortedSet(self._items)
+
+    def union(self, *others: Iterable[Any]) -> Any:
+        return self.copy().union(*others)
+
+    def intersection(self, *others: Any) -> Any:
+        return SortedSet(self & others[0]).intersection(*others[1:]) if others else self.copy()
+
+    def difference(self, *others: Iterable[Any]) -> Any:
+        return self.copy().difference(*others)
+
+    def symmetric_difference(self, other: Iterable[Any]) -> Any:
+        return self.copy().symmetric_difference(other)
+
+    def issubset(self, other: Iterable[Any]) -> bool:
+        return set(other).issuperset(self._items)
+
+    def issuperset(self, other: Iterable[Any]) -> bool:
+        return all(it in self for it in other)
+
+    def update(self, *others: Iterable[Any]) -> None:
+        for item in [*itertools.chain(*others)]:
+            self.add(item)
+
+    def difference_update(self, *others: Iterable[Any]) -> None:
+        for item in [*itertools.chain(*others)]:
+            self.discard(item)
+
+    def intersection_update(self, *others: Iterable[Any]) -> None:
+        self.difference_update(self.difference(self.intersection(*others)))
+
+    def symmetric_difference_update(self, other: Iterable[Any]) -> None:
+        self.__ixor__(SortedSet(other))
+
+
+class _BorrowedSet(StoredSet):
+    def add(self, value: Any) -> None:
+        self._items.add(value)
+
+    def discard(self, value: Any) -> None:
+        self._items.discard(value)
+
+    def __iter__(self) -> Iterator[Any]:
+        return map(borrow, super().__iter__())
+
+
+def _borrow_set(items: set[Any]) -> Loan:
+    return _BorrowedSet(items), restorer(items)
+
+
+borrowers.update({set: _borrow_set, SortedSet: _borrow_set})
+SETS = frozenset({set, SortedSet, StoredSet, _BorrowedSet})

@@ -1,0 +1,270 @@
+"""A running state is what its snapshot would load, whatever the rules do and the players send."""
+
+import contextlib
+import importlib
+import json
+import logging
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+from typing import Any
+
+import pytest
+from games import IMPORTS, Copy, deeper, generate, is_taken
+
+from murmuration_peer import Peer, Session
+
+
+@pytest.fixture
+def module(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    """Writes a module and imports it."""
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    monkeypatch.setattr(logging.getLogger("murmuration_peer"), "disabled", True)
+
+    def write(name: str, source: str) -> Any:
+        (tmp_path / f"{name}.py").write_text(IMPORTS + textwrap.dedent(source))
+        importlib.invalidate_caches()
+        sys.modules.pop(name, None)
+        return importlib.import_module(name)
+
+    return write
+
+
+@pytest.fixture
+def playing(module: Any) -> Any:
+    """Makes a game with one move."""
+
+    def make(body: str, before: str = "", parameters: str = "a=None") -> Copy:
+        head = "class Playing(Game):\n  def __init__(self): self.d = {}\n  @move\n"
+        rule = f"  def act(self, ctx, {parameters}):\n{textwrap.indent(textwrap.dedent(body), ' ' * 4)}"
+        return Copy(module("playing", f"{textwrap.dedent(before)}\n{head}{rule}").Playing)
+
+    return make
+
+
+def told(answer: str) -> Any:
+    return json.loads(answer)["asked"]["told"][0]
+
+
+def in_another_program(folder: Path, *arguments: str) -> str:
+    paths = os.pathsep.join([str(folder), str(Path(__file__).parent)])
+    env = {**os.environ, "PYTHONHASHSEED": "random", "PYTHONPATH": paths}
+    return subprocess.check_output([sys.executable, *arguments], env=env, cwd=folder, text=True)
+
+
+def test_running_predicted_and_restarted_copies_of_generated_games_agree(
+    module: Any, tmp_path: Path
+) -> None:
+    games = [Copy(module(f"game{seed}", generate(seed)[0]).Second) for seed in range(60)]
+    stories = json.loads(in_another_program(tmp_path, "-m", "games", str(len(games))))
+    taken = 0
+    for seed, (game, story) in enumerate(zip(games, stories, strict=True)):
+        game.load("null", index=1)
+        steps = generate(seed)[1]
+        for turn, step in enumerate(steps):
+            before = game.save()
+            for guess in (steps[turn // 2], step):
+                game.run(guess[0], guess[1], "guess", 1)
+            game.shell('["undo"]')
+            if is_taken(answer := game.run(*step)):
+                taken += is_taken(game.run(step[0], step[1], "run", 1))
+            else:
+                assert (step[0], game.save()) == ("move", before), (seed, turn, answer)
+            with contextlib.suppress(AttributeError):
+                _ = game.state.item.worth  # the screen looks
+            assert [answer, game.save(), repr(vars(game.state))] == story[turn], (seed, turn)
+            assert repr(vars(game.shell.states[1])) == story[turn][2], (seed, turn)
+    assert taken > 1000
+
+
+def test_a_value_that_the_same_rule_has_stored_acts_as_a_stored_one(playing: Any) -> None:
+    body = """
+        mine = self.d["x"] = {}
+        mine["one"] = set(a)
+        self.d["x"].setdefault("two", []).append(Box({*a}))
+        queue = mine["queue"] = []
+        self.d["x"]["queue"].append(1)
+        queue.append(2)
+        self.flat, self.d["y"] = {"b": 1}, {}
+        assert json.dumps(self.flat) == '{"b": 1}' and isinstance(self.flat, dict)
+        assert {**self.flat} == self.flat == {"b": 1} != self.d["y"] == {}
+        ctx.tell([[*self.d["x"]["one"]], [*self.d["x"]["two"][0].it], self.d["x"]["queue"], queue])"""
+    game, names = playing(body, "@dataclass\nclass Box(Record): it: set"), list("abcdefghijkl")
+    assert told(game.play(names)) == [names, names, [1, 2], [1, 2]]
+    assert game.state.d["x"]["queue"] == [1, 2]
+
+
+def test_a_stored_set_has_every_method_of_a_set(playing: Any) -> None:
+    game = playing("self.d = {1, 2}")
+    game.play()
+    assert [it for it in dir(set) if it[0] != "_" and not hasattr(game.state.d, it)] == []
+
+
+@pytest.mark.parametrize("options", ["frozen=True", "frozen=True, slots=True", "unsafe_hash=True"])
+def test_any_dataclass_keeps_its_fields_in_a_set(playing: Any, options: str) -> None:
+    hexes = f"@dataclass({options})\nclass Hex(Record):\n  q: int\n  r: object"
+    game = playing("self.d.setdefault(0, set()).add(Hex(*a))", hexes)
+    assert [game.play(it) for it in ([2, 0], [1, None], [1, "x"])] == [""] * 3
+    assert [(it.q, it.r) for it in game.load(game.save()).state.d[0]] == [
+        (1, None),
+        (1, "x"),
+        (2, 0),
+    ]
+
+
+def test_what_the_screen_reads_of_a_cached_property_is_not_stored(playing: Any) -> None:
+    plot = "class Plot(Record):\n  @cached_property\n  def price(self): return [10]"
+    game = playing("self.d[0] = Plot()", plot)
+    game.play()
+    saved = game.save()
+    assert (game.state.d[0].price, game.save()) == ([10], saved)
+
+
+DEED = "@dataclass\nclass Deed(Record):\n  def rent(self): return {}\n"
+MARKET = """class Market(Game):
+  def __init__(self): self.deeds = []
+  @move
+  def act(self, ctx): self.deeds += [{}]
+"""
+
+
+def rents(game: Copy) -> list[list[int]]:
+    running = [it.rent() for it in game.state.deeds]
+    return [running, [it.rent() for it in game.load(game.save(), game.state.version).state.deeds]]
+
+
+def test_records_of_one_name_keep_their_classes(module: Any) -> None:
+    module("land", DEED.format(1)), module("ships", DEED.format(2))
+    game = Copy(
+        module("both", "import land, ships\n" + MARKET.format("land.Deed(), ships.Deed()")).Market
+    )
+    game.play()
+    saved = game.save()
+    module("screen", DEED.format(3))
+    assert (rents(game), game.save()) == ([[1, 2]] * 2, saved)
+
+
+def test_a_patch_gives_old_records_the_new_versions_classes(module: Any) -> None:
+    module("deeds1", DEED.format(1)), module("deeds2", DEED.format(2))
+    module("rules1", "import deeds1\n" + MARKET.format("deeds1.Deed()"))
+    second = "import deeds2, rules1\n" + MARKET.format("deeds2.Deed()")
+    game = Copy(module("rules2", second + "  version, previous = 2, rules1.Market").Market)
+    game.play()
+    assert (rents(game), game.save()) == ([[1]] * 2, '{"deeds":[{"$":["record","Deed",{}]}]}')
+    game.run("migrate")
+    assert rents(game) == [[2]] * 2
+
+
+def test_a_record_that_a_rule_imports_loads_after_a_restart(
+    module: Any, playing: Any, tmp_path: Path
+) -> None:
+    module("lazy", "class Lazy(Record): pass")
+    game = playing("from lazy import Lazy\nself.d[0] = Lazy()")
+    game.play()
+    program = (
+        "import games, playing, sys; print(games.Copy(playing.Playing).load(sys.argv[1]).state)"
+    )
+    assert in_another_program(tmp_path, "-c", program, game.save()) == "Playing(d={0: Lazy()})\n"
+    assert "outside the rule" in playing("class Inner(Record): pass").play()
+
+
+@pytest.mark.parametrize(
+    ("hint", "good", "value", "bad"),
+    [
+        ("dict[int, int]", {"7": 30}, "{7: 30}", [{"07": 1}, {"x": 1}, {"7.0": 1}, {"-0": 1}]),
+        ("dict[float, int]", {"0.5": 1}, "{0.5: 1}", [{"NaN": 1}, {"1e999": 1}, {"[" * 5000: 1}]),
+        ("tuple[int, str]", [1, "a"], "(1, 'a')", [[1], ["a", 1], [1, "a", 2], "ab"]),
+        ("list[tuple[int, ...]] | None", [[1, 2]], "[(1, 2)]", [[[True]], [1]]),
+        ("set[str]", [*"dcba"], "SortedSet({'a', 'b', 'c', 'd'})", [[1], [[]]]),
+        ("typing.Sequence[int]", [1], "[1]", [{"1": 1}]),
+    ],
+)
+def test_a_move_gets_the_types_that_it_declares(
+    playing: Any, hint: str, good: Any, value: str, bad: list[Any]
+) -> None:
+    game = playing("ctx.tell(repr(a))", parameters=f"a: {hint}")
+    assert told(game.play(good)) == value
+    assert {game.play(it) for it in bad} == {'"malformed"'}
+
+
+def test_what_cannot_work_is_refused_where_the_game_is_defined(playing: Any, module: Any) -> None:
+    with pytest.raises(TypeError, match="`a` to `act`: JSON has no bytes"):
+        playing("pass", parameters="a: list[bytes]")
+    with pytest.raises(TypeError, match="set `bank` in __init__"):
+        playing("pass", "class Bank(Record): pass\nclass Town(Record): bank = Bank()")
+    with pytest.raises(TypeError, match="set `log` in __init__"):
+        playing("pass", "class Logging: log = []\nclass Town(Logging, Record): pass")
+    second = "class Two(Game):\n  version, previous = 2, Game\n  def __init__(self): self.x = 1j"
+    with pytest.raises(TypeError, match="cannot hold a complex"):
+        Copy(module("two", second).Two)
+
+
+def test_a_state_that_grows_deeper_with_each_move_is_refused_before_it_cannot_be_saved(
+    playing: Any, module: Any
+) -> None:
+    body = "end = self\nwhile isinstance(end.d, Link): end = end.d\nend.d = Link(None)"
+    playing(body, "@dataclass\nclass Link(Record): d: object")
+    second = "from playing import *\nclass Two(Playing): version, previous = 2, Playing"
+    game = Copy(module("two", second).Two)
+    answers = [game.play() for _ in range(400)]
+    assert answers.count("") == 200 and "nests too deeply" in answers[-1]
+    assert deeper(800, lambda: game.load(game.save()).run("migrate")) == ""
+
+
+@pytest.mark.parametrize(
+    "step",
+    ["fill(left - 1)", "any(fill(it) for it in [left - 1])", "[fill(left - 1) for _ in 'x']"],
+)
+def test_a_rule_nests_as_deeply_in_one_program_as_in_another(playing: Any, step: str) -> None:
+    game, found = playing("fill(a)", f"def fill(left): return left and {step}"), set()
+    for limit, used in [(1000, 0), (1000, 3), (1000, 800), (200, 0), (50_000, 10)]:
+        sys.setrecursionlimit(limit)
+        calls = 0
+        for power in reversed(range(12)):
+            calls += 2**power * (deeper(used, game.play, calls + 2**power) == "")
+        sys.setrecursionlimit(1000)
+        found.add(calls)
+    assert found == {499 if "any" in step else 998}
+
+
+def test_an_error_that_has_no_text_is_a_refusal_too(playing: Any) -> None:
+    for body in ("self.d[10**a]", "raise Illegal(10**a)"):
+        assert not is_taken(playing(body).play(5000))
+
+
+def test_what_a_signals_handler_raises_reaches_the_program_and_not_the_rule(
+    playing: Any, tmp_path: Path
+) -> None:
+    def on_signal(*_: object) -> None:
+        raise TimeoutError
+
+    rules = playing("signal.raise_signal(signal.SIGTERM)\nself.d[0] = 1", "import signal")
+    peer = Peer.host(tmp_path / "ann", {"round_ms": 20}, listen="127.0.0.1:0")
+    before = signal.signal(signal.SIGTERM, on_signal)
+    try:
+        with Session(peer, type(rules.state)) as game:
+            made = game.moves.act()
+            with pytest.raises(TimeoutError):
+                made.result(120)
+            assert made.result(120).ok and game.state.d == {0: 1}
+    finally:
+        assert signal.signal(signal.SIGTERM, before) is on_signal
+
+
+def test_a_snapshot_has_the_bytes_that_release_427adc4f_wrote_and_those_load(playing: Any) -> None:
+    pinned = (Path(__file__).parent / "snapshot-427adc4f.json").read_text().strip()
+    body = """
+        stock = self.d.setdefault(a, {"wood": [-0.0, 2**70], "gold": (b"\\0", None), "$": "\\ud800é"})
+        stock["axe"] = {(2, "b"), 1.5, True, "x", b"", None, (1,)}
+        self.land = {Hex(1, 2): Hex(0, 0), 7: {Hex(1, 2), Hex(2, 1), Hex(0, 3)}}
+        self.d.pop("bob" if a == "ann" else "", None)"""
+    game = playing(
+        body, "@dataclass(frozen=True, order=True)\nclass Hex(Record):\n  r: int\n  q: int"
+    )
+    assert [game.play(it) for it in ("bob", "cat", "ann")] == [""] * 3
+    assert game.save() == pinned
+    assert game.load(pinned).save() == pinned
