@@ -104,7 +104,7 @@ namespace Murmuration.Games
         }
 
         /// <summary>Tells the player's screen what has happened, as news of the type "told".</summary>
-        public void Tell(object news) => Told.Add(news);
+        public void Tell(object news) => Told.Add(new Json.Written(news));
 
         static long Delay(long ms) => (long)checked((ulong)ms);
 

@@ -12,8 +12,24 @@ namespace Murmuration.Games
     /// <summary>A game's values as JSON, which .NET Standard 2.0 lacks. The same value is always the same text.</summary>
     internal static class Json
     {
+        const int MaxDepth = 64;
         static readonly CultureInfo Plain = CultureInfo.InvariantCulture;
         static readonly ConcurrentDictionary<Type, FieldInfo[]> fields = new ConcurrentDictionary<Type, FieldInfo[]>();
+        static readonly ConcurrentDictionary<Type, string> faults = new ConcurrentDictionary<Type, string>();
+
+        /// <summary>An object that was read. Of members with one name, the dictionary has the last.</summary>
+        internal sealed class Members : Dictionary<string, object>
+        {
+            internal readonly List<KeyValuePair<string, object>> InOrder = new List<KeyValuePair<string, object>>();
+        }
+
+        /// <summary>A value as it was when this was made.</summary>
+        internal sealed class Written
+        {
+            internal readonly string Text;
+
+            internal Written(object value) { Text = Write(value); }
+        }
 
         internal static FieldInfo[] Fields(Type type) => fields.GetOrAdd(type, it =>
         {
@@ -30,17 +46,27 @@ namespace Murmuration.Games
         /// <summary>Throws unless values of a type never change, and are alike on every machine.</summary>
         internal static void RequireValue(Type type, string name)
         {
-            type = Nullable.GetUnderlyingType(type) ?? type;
-            if (IsStruct(type)) foreach (FieldInfo field in Fields(type)) RequireValue(field.FieldType, $"{name}.{field.Name}");
-            else if (!IsWhole(type) && type != typeof(string) && type != typeof(bool))
-                throw new ArgumentException($"{name} cannot be a {type.Name}; use bool, string, integers up to long, enums, structs of those, or a readonly Table of the game");
+            if (Fault(type) != null)
+                throw new ArgumentException($"{name}{Fault(type)}; use bool, string, integers up to long, enums, structs of those, or a readonly Table of the game");
         }
 
-        internal static string Write(object value) => Write(new StringBuilder(), value).ToString();
-
-        static StringBuilder Write(StringBuilder json, object value)
+        /// <summary>Why a state cannot hold a type, in words that follow a field's name, or else null.</summary>
+        static string Fault(Type given) => faults.GetOrAdd(Nullable.GetUnderlyingType(given) ?? given, type =>
         {
+            if (!IsStruct(type)) return IsWhole(type) || type == typeof(string) || type == typeof(bool) ? null : $" cannot be a {type.Name}";
+            // Reflection shows only the first element of these.
+            if (type.CustomAttributes.Any(it => it.AttributeType.Name == "UnsafeValueTypeAttribute" || it.AttributeType.Name == "InlineArrayAttribute"))
+                return " cannot be a fixed buffer or an inline array";
+            return Fields(type).Where(it => Fault(it.FieldType) != null).Select(it => $".{it.Name}{Fault(it.FieldType)}").FirstOrDefault();
+        });
+
+        internal static string Write(object value) => Write(new StringBuilder(), value, 0).ToString();
+
+        static StringBuilder Write(StringBuilder json, object value, int depth)
+        {
+            if (depth++ > MaxDepth) throw new ArgumentException("a value contains itself, or nests too deeply");
             if (value == null) return json.Append("null");
+            if (value is Written) return json.Append(((Written)value).Text);
             if (value is bool) return json.Append((bool)value ? "true" : "false");
             if (value is string)
             {
@@ -52,16 +78,17 @@ namespace Murmuration.Games
             }
             if (IsWhole(value.GetType())) return json.Append(Convert.ToInt64(value).ToString(Plain));
             int count = 0;
-            if (value is IEnumerable)
+            // What is loaded by its fields is saved by them, even if it can be enumerated.
+            if (value is IEnumerable && !(value is Game) && Fault(value.GetType()) != null)
             {
                 json.Append('[');
-                foreach (object item in (value as ITable)?.Cells ?? (IEnumerable)value) Write(count++ > 0 ? json.Append(',') : json, item);
+                foreach (object item in (value as ITable)?.Cells ?? (IEnumerable)value) Write(count++ > 0 ? json.Append(',') : json, item, depth);
                 return json.Append(']');
             }
             if (value is IConvertible) RequireValue(value.GetType(), "a value");
             json.Append('{');
             foreach (FieldInfo field in Fields(value.GetType()))
-                Write(Write(count++ > 0 ? json.Append(',') : json, Name(field)).Append(':'), field.GetValue(value));
+                Write(Write(count++ > 0 ? json.Append(',') : json, Name(field), 0).Append(':'), field.GetValue(value), depth);
             return json.Append('}');
         }
 
@@ -111,8 +138,9 @@ namespace Murmuration.Games
             }
             if (first == '{')
             {
-                var members = new Dictionary<string, object>();
-                while (Peek(json, ref at) != '}') members[(string)Read(json, ref at)] = Read(json, ref at);
+                var members = new Members();
+                while (Peek(json, ref at) != '}') members.InOrder.Add(new KeyValuePair<string, object>((string)Read(json, ref at), Read(json, ref at)));
+                foreach (var member in members.InOrder) members[member.Key] = member.Value;
                 at++;
                 return members;
             }

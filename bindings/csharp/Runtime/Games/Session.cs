@@ -50,6 +50,7 @@ namespace Murmuration.Games
     {
         readonly Shell shell = new Shell(typeof(T));
         readonly Dictionary<long, TaskCompletionSource<Outcome>> open = new Dictionary<long, TaskCompletionSource<Outcome>>();
+        List<News> unreturned;
         bool isDisposed;
 
         /// <summary>The game on a peer. It goes on from its last snapshot, and sends what is left in its outbox.</summary>
@@ -107,7 +108,24 @@ namespace Murmuration.Games
 
         /// <summary>Applies what has come, for a few milliseconds at most, and returns the news.</summary>
         /// <exception cref="MurmurationException">The session has ended. <see cref="ErrorCode.OtherRules"/> means that the game needs an update.</exception>
+        /// <exception cref="InvalidOperationException">The program has changed a field of the state. That is undone, and the session goes on.</exception>
         public List<News> Update()
+        {
+            // The news outlasts whatever is thrown here, for the next call.
+            List<News> all = unreturned = unreturned ?? Advance();
+            string meddled = shell.Meddled;
+            shell.Meddled = null;
+            if (meddled != null) throw new InvalidOperationException($"only a rule may change the state, so {meddled} has its value back; make a move instead");
+            while (shell.Mistakes.Count > 0)
+            {
+                Exception mistake = shell.Mistakes.Dequeue();
+                RuleFailed?.Invoke(mistake);
+            }
+            unreturned = null;
+            return all;
+        }
+
+        List<News> Advance()
         {
             Dictionary<string, object> update;
             try { update = (Dictionary<string, object>)Ask("call", "update"); }
@@ -126,9 +144,6 @@ namespace Murmuration.Games
                 open[(long)news["id"]].SetResult(news.Outcome);
                 open.Remove((long)news["id"]);
             }
-            Exception[] mistakes = shell.Mistakes.ToArray();
-            shell.Mistakes.Clear();
-            foreach (Exception mistake in mistakes) RuleFailed?.Invoke(mistake);
             return all;
         }
 

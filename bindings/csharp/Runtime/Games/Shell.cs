@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Globalization;
 using System.Linq;
 using System.Reflection;
 using System.Runtime.InteropServices;
@@ -24,6 +25,9 @@ namespace Murmuration.Games
             for (Type it = type; it != null; it = it.BaseType)
                 foreach (MethodInfo method in it.GetMethods(BindingFlags.Instance | BindingFlags.Public | BindingFlags.NonPublic | BindingFlags.DeclaredOnly))
                     Add(method);
+            Game one = Create(), other = Create();
+            foreach (FieldInfo field in Json.Fields(type).Where(it => typeof(ITable).IsAssignableFrom(it.FieldType)))
+                if (field.GetValue(one) == field.GetValue(other)) throw new ArgumentException($"each {type.Name} must make a new Table for {field.Name}");
         }
 
         void Add(MethodInfo method)
@@ -72,9 +76,11 @@ namespace Murmuration.Games
         internal Game Load(object saved)
         {
             Game game = Create();
+            // A class and its base may each have a field of one name. Those were saved in this same order.
+            var values = ((Json.Members)saved).InOrder.GroupBy(it => it.Key, it => it.Value).ToDictionary(it => it.Key, it => new Queue<object>(it));
             foreach (FieldInfo field in Json.Fields(type))
             {
-                object value = ((Dictionary<string, object>)saved)[Json.Name(field)];
+                object value = values[Json.Name(field)].Dequeue();
                 if (typeof(ITable).IsAssignableFrom(field.FieldType)) ((ITable)field.GetValue(game)).Load((List<object>)value);
                 else field.SetValue(game, Json.As(field.FieldType, value));
             }
@@ -99,7 +105,11 @@ namespace Murmuration.Games
         internal readonly SortedDictionary<long, RuleBook> Books = new SortedDictionary<long, RuleBook>();
         internal readonly Game[] States = new Game[2];
         /// <summary>What the rules have thrown by mistake, since this was last emptied.</summary>
-        internal readonly List<Exception> Mistakes = new List<Exception>();
+        internal readonly Queue<Exception> Mistakes = new Queue<Exception>();
+        /// <summary>A field of the final state that was changed outside a rule, since this was last cleared.</summary>
+        internal string Meddled;
+        /// <summary>Each state's fields as the last call left them.</summary>
+        readonly object[] left = new object[2];
         readonly long[] versions = new long[2];
         readonly List<Action> guesses = new List<Action>();
         GCHandle reply;
@@ -135,9 +145,14 @@ namespace Murmuration.Games
                 if (code == Code.Ok) answer = Interop.Text(text);
                 return code;
             };
+            // No code can watch a plain field, so what the program has written to one is undone here.
+            if (left[0] != null) Meddled = RestoreFields(States[0], left[0]) ?? Meddled;
+            if (left[1] != null) RestoreFields(States[1], left[1]);
+            CultureInfo culture = CultureInfo.CurrentCulture;
             try
             {
                 asking = this;
+                CultureInfo.CurrentCulture = CultureInfo.InvariantCulture; // it decides how a rule sorts and formats
                 Interop.Check(handle?.Use(call) ?? call(IntPtr.Zero));
                 return Json.Read(answer);
             }
@@ -148,6 +163,8 @@ namespace Murmuration.Games
             finally
             {
                 asking = null;
+                CultureInfo.CurrentCulture = culture;
+                for (int index = 0; index < left.Length; index++) left[index] = States[index]?.CopyFields();
                 if (reply.IsAllocated) reply.Free();
             }
         }
@@ -194,6 +211,20 @@ namespace Murmuration.Games
             versions[index] = version;
         }
 
+        /// <summary>Gives a game the fields of a copy, and returns the name of one that differed, or else null.</summary>
+        static string RestoreFields(Game game, object copy)
+        {
+            string changed = null;
+            foreach (FieldInfo field in Json.Fields(game.GetType()))
+            {
+                object value = field.GetValue(copy);
+                if (value is ITable || Values.Compare(value, field.GetValue(game)) == 0) continue;
+                field.SetValue(game, value);
+                changed = Json.Name(field);
+            }
+            return changed;
+        }
+
         static void Undo(List<Action> changes)
         {
             for (int at = changes.Count - 1; at >= 0; at--) changes[at]();
@@ -227,7 +258,7 @@ namespace Murmuration.Games
             var ctx = new Context(Books[name == "migrate" ? version + 1 : version], facts);
             Action restore = () =>
             {
-                foreach (FieldInfo field in Json.Fields(game.GetType())) field.SetValue(game, field.GetValue(before));
+                RestoreFields(game, before);
                 States[index] = game;
                 versions[index] = version;
             };
@@ -246,7 +277,7 @@ namespace Murmuration.Games
                 Undo(Changes);
                 Exception error = thrown.GetBaseException();
                 if (error is IllegalException) return Json.Write(new { illegal = WellFormed(error.Message) });
-                if (index == 0) Mistakes.Add(error);
+                if (index == 0) Mistakes.Enqueue(error);
                 return Json.Write(new { failed = WellFormed(error.Message) });
             }
             finally { Changes = null; }

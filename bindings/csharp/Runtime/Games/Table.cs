@@ -19,7 +19,7 @@ namespace Murmuration.Games
     public sealed class Table<TKey, TValue> : IReadOnlyDictionary<TKey, TValue>, ITable
     {
         readonly SortedDictionary<TKey, TValue> rows = new SortedDictionary<TKey, TValue>(
-            typeof(TKey).IsPrimitive ? Comparer<TKey>.Default : Comparer<TKey>.Create((one, other) => Compare(one, other)));
+            typeof(TKey).IsPrimitive ? Comparer<TKey>.Default : Comparer<TKey>.Create((one, other) => Games.Values.Compare(one, other)));
         bool isStored;
 
         /// <summary>The value of a key.</summary>
@@ -89,9 +89,12 @@ namespace Murmuration.Games
             if (rows.TryGetValue(key, out old)) Shell.Changes.Add(() => rows[key] = old);
             else Shell.Changes.Add(() => rows.Remove(key));
         }
+    }
 
+    internal static class Values
+    {
         /// <summary>The usual order of strings depends on the player's language.</summary>
-        static int Compare(object one, object other)
+        internal static int Compare(object one, object other)
         {
             if (one == null || other == null) return (one != null).CompareTo(other != null);
             if (one is string) return string.CompareOrdinal((string)one, (string)other);
