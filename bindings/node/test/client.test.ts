@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { dirname } from "node:path";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
@@ -96,7 +97,10 @@ test("a snapshot reaches a peer that has none", async (t) => {
   const data = Buffer.from("\0state");
   for (const client of [first, second]) {
     await read(client, [], t.signal);
-    await client.putSnapshot(position, data);
+    const reused = Buffer.from(data);
+    const stored = client.putSnapshot(position, reused);
+    reused.fill(1);
+    await stored;
   }
   await waitUntil(async () => (await third.snapshot(position)) !== undefined);
   const snapshot = (await third.snapshot(position))!;
@@ -124,6 +128,23 @@ test("the token is not sent to whoever has taken the peer's port", async (t) => 
     await assert.rejects(client.status());
     assert.ok(!heard.join().includes(token));
   }
+});
+
+test("a client of a folder waits while another peer has its peer's port", async (t) => {
+  const [, peer] = await threePeers(t);
+  const file = join(peer.data, "addresses.json");
+  await peer.kill();
+  writeFileSync(file, readFileSync(join(peer.data, "../data/addresses.json")));
+  await assert.rejects(Client.fromDataDir(peer.data, { timeoutMs: 500 }).status(), { code: "unreachable" });
+  const calls = Promise.all([read(peer.client, [], t.signal), peer.client.publish("end")]);
+  await peer.start();
+  await calls;
+  const token = join(peer.data, "api-token");
+  const current = readFileSync(token);
+  writeFileSync(token, "an earlier token");
+  const outdated = Client.fromDataDir(peer.data);
+  writeFileSync(token, current);
+  await assert.rejects(outdated.status(), { code: "unauthorized" });
 });
 
 test("a go-between that can answer the challenge does not get the token", async (t) => {

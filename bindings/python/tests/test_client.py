@@ -233,3 +233,30 @@ def test_a_go_between_at_a_given_address_does_not_get_the_token(peers: list[Daem
 def test_a_streams_refusal_is_raised_and_not_skipped() -> None:
     with pytest.raises(Refused, match="cannot read the log"):
         parse_item({"type": "refusal", "error": "disk", "message": "cannot read the log"})
+
+
+def test_a_client_of_a_folder_waits_while_another_peer_has_its_port(peers: list[Daemon]) -> None:
+    other, peer = peers[:2]
+    peer.kill()
+    (peer.data / "addresses.json").write_text((other.data / "addresses.json").read_text())
+    with pytest.raises((Refused, Unknown)) as failure:
+        Client.from_data_dir(peer.data, timeout=0.5).status()
+    assert isinstance(failure.value, Refused | Unknown) and failure.value.code == "unreachable"
+    call = peer.client.publish("meanwhile")
+    peer.restart()
+    assert call.result(120).position == 1
+
+
+def test_a_stream_goes_on_after_an_interruption(peers: list[Daemon]) -> None:
+    client = peers[0].client
+    stream, before = client.events(), signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        for position in (1, 2):
+            client.publish("move").result(120)
+            assert next(it for it in stream if isinstance(it, Event)).position == position
+            with pytest.raises(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+                list(stream)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, before)

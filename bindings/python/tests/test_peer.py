@@ -4,6 +4,7 @@ import asyncio
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -246,3 +247,18 @@ def test_a_restarted_peer_that_cannot_publish_refuses_a_new_event(tmp_path: Path
             ann.publish("new").result(120)
         with pytest.raises(Unknown):
             ann.publish("perhaps a retry", key="old").result(120)
+
+
+def test_one_poll_gives_more_than_one_read_of_the_peer_holds(tmp_path: Path) -> None:
+    create_world(tmp_path / "world.toml", round_ms=25, publisher_bytes_per_s=2**20)
+    peer = enter(tmp_path, "ann")
+    for _ in range(20):
+        peer.publish(bytes(16_000)).result(120)
+
+    def after_a_slow_frame() -> int:
+        stream = peer.events()
+        time.sleep(0.5)
+        return len(events(list(stream.poll())))
+
+    wait_until(lambda: after_a_slow_frame() == 20)
+    peer.stop()
