@@ -53,6 +53,9 @@ class SortedSet(set[Any]):
     def __iter__(self) -> Iterator[Any]:
         return iter(in_order(set.__iter__(self)))
 
+    def __repr__(self) -> str:
+        return f"set({list(self)})"
+
     def pop(self) -> Any:
         self.remove(first := next(iter(self), "pop from an empty set"))
         return first

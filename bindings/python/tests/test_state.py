@@ -179,7 +179,7 @@ def test_a_record_that_a_rule_imports_loads_after_a_restart(
         ("dict[float, int]", {"0.5": 1}, "{0.5: 1}", [{"NaN": 1}, {"1e999": 1}, {"[" * 5000: 1}]),
         ("tuple[int, str]", [1, "a"], "(1, 'a')", [[1], ["a", 1], [1, "a", 2], "ab"]),
         ("list[tuple[int, ...]] | None", [[1, 2]], "[(1, 2)]", [[[True]], [1]]),
-        ("set[str]", [*"dcba"], "SortedSet({'a', 'b', 'c', 'd'})", [[1], [[]]]),
+        ("set[str]", [*"dcba"], "set(['a', 'b', 'c', 'd'])", [[1], [[]]]),
         ("typing.Sequence[int]", [1], "[1]", [{"1": 1}]),
     ],
 )
