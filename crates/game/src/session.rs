@@ -7,6 +7,7 @@ use murmuration::{Node, OwnerKey, Position};
 use crate::engine::{Engine, SLICE};
 use crate::host::Host;
 use crate::native::Native;
+use crate::probe::check_types;
 use crate::{GameError, MoveId, News, Versions};
 
 /// One player's copy of a game.
@@ -23,8 +24,8 @@ impl<G: Versions> Session<G> {
     pub fn new(node: Node) -> Result<Self, GameError> {
         let mut host = Native::new(*G::ALL.start(), None)?;
         // A state that cannot be stored should fail now, and not at the first snapshot.
-        let saved = host.save()?;
-        host.load(*G::ALL.start(), Some(&saved))?;
+        G::ALL.into_iter().try_for_each(check_types::<G>)?;
+        host.snapshot(*G::ALL.start())?;
         Ok(Self { engine: Engine::new(node, None, Vec::new())?, host })
     }
 
@@ -55,6 +56,11 @@ impl<G: Versions> Session<G> {
     /// earlier moves, and [`News::Settled`] then says whether the rules took it.
     pub fn play(&mut self, action: &G::Move) -> Result<MoveId, GameError> {
         self.engine.play(serde_json::to_vec(action).map_err(GameError::bad_request)?.into())
+    }
+
+    /// Waits until every move and commitment so far is on the disk, so that not even a power cut loses it.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        self.engine.player.outbox.rewrite()
     }
 
     /// Commits this player to a secret `value` in the open [showdown](crate::Context::showdown) of that name.
@@ -99,6 +105,7 @@ impl<G: Versions> Session<G> {
     }
 
     fn step(&mut self) -> Result<Option<News>, GameError> {
+        self.engine.player.acknowledge();
         self.engine.step(&mut self.host, Instant::now() + SLICE)
     }
 
