@@ -51,6 +51,7 @@ impl From<Ended> for Problem {
     fn from(why: Ended) -> Self {
         let error = match why {
             Ended::GivenUp(_) => "given_up",
+            Ended::UnknownHistory => "unknown_history",
             Ended::TooOld | Ended::TurnedAway(Fault::OtherVersion(_)) => "too_old",
             Ended::TurnedAway(Fault::Refused(Refusal::Barred(_))) => "barred",
             Ended::TurnedAway(_) => "other_world",

@@ -55,6 +55,8 @@ pub(super) struct Connection {
     pub asked: Vec<Object>,
     /// The reader's course when this gateway was told to follow.
     pub follows: Option<u64>,
+    /// It was ready while the client's rounds still came, so it has not started since from a backup.
+    pub is_of_same_run: bool,
     dialled: Time,
     acked: (u64, Time),
     strikes: u32,
@@ -148,11 +150,18 @@ impl Connections {
 
     pub fn close_all(&mut self) {
         self.outputs.extend(self.all.drain(..).map(|it| Output::Close(it.id)));
+        (self.serving, self.watch) = (None, None);
+    }
+
+    /// The serving gateway has sent more of the client's run.
+    pub fn note_same_run(&mut self) {
+        self.all.iter_mut().for_each(|it| it.is_of_same_run |= it.head.is_some());
     }
 
     pub fn leave(&mut self, now: Time, id: ConnectionId, fault: Fault) {
+        let has_answered = self.get(id).is_some_and(|it| it.greeted.is_some());
         if let Some(address) = self.close(id) {
-            self.directory.blame(now, &address, fault);
+            self.directory.blame(now, &address, fault, has_answered);
             self.last_fault = Some((address, fault));
         }
     }
@@ -258,6 +267,7 @@ impl Connections {
             last_proof: None,
             asked: Vec::new(),
             follows: None,
+            is_of_same_run: false,
             dialled: now,
             acked: (0, now),
             strikes: 0,

@@ -14,6 +14,8 @@ const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_
 const LIARS_PAUSE: Duration = Duration::from_secs(60);
 /// So many gateways must lack some history before a client gives it up, if it can reach that many.
 const ENOUGH_LACK: usize = 4;
+/// A gateway that answers, and so often fails to serve the client, counts as out of reach.
+const ENOUGH_MISSES: u32 = 3;
 
 /// Why a client has left a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +48,8 @@ struct Entry {
     failures: u32,
     fault: Option<Fault>,
     lacks: bool,
+    /// How often it has failed since the first gateway said that it lacks what the client needs.
+    misses: u32,
     due: Time,
     is_tried: bool,
 }
@@ -58,13 +62,14 @@ pub(super) struct Directory {
 
 impl Entry {
     fn new(address: &Address, referrer: Option<&Address>) -> Self {
-        let (failures, fault, lacks, due, is_tried) = Default::default();
+        let (failures, fault, lacks, misses, due, is_tried) = Default::default();
         Self {
             address: address.clone(),
             referrer: referrer.cloned(),
             failures,
             fault,
             lacks,
+            misses,
             due,
             is_tried,
         }
@@ -123,13 +128,17 @@ impl Directory {
         self.entries.iter().any(|it| it.address == *address && it.failures == 0)
     }
 
-    pub fn blame(&mut self, now: Time, address: &Address, fault: Fault) {
+    pub fn blame(&mut self, now: Time, address: &Address, fault: Fault, has_answered: bool) {
+        if fault == Fault::Lacks && self.entries.iter().all(|it| !it.lacks) {
+            self.entries.iter_mut().for_each(|it| it.misses = 0);
+        }
         let spread = 1.0 + self.rng.f64() / 2.0;
         let Some(entry) = self.entry(address) else { return };
         let pause = (PAUSE.0 * (1 << entry.failures.min(8))).min(PAUSE.1).mul_f64(spread);
         entry.due = now + if fault == Fault::Lied { LIARS_PAUSE } else { pause };
         (entry.failures, entry.fault) = (entry.failures.saturating_add(1), Some(fault));
         entry.lacks |= fault == Fault::Lacks;
+        entry.misses = entry.misses.saturating_add(if has_answered { 1 } else { ENOUGH_MISSES });
     }
 
     /// This gateway has brought the client up to date.
@@ -142,8 +151,14 @@ impl Directory {
     /// Whether it is no use to ask any gateway but this one for old history.
     pub fn is_last_hope(&self, address: &Address) -> bool {
         let mut others = self.entries.iter().filter(|it| it.address != *address);
+        // An earlier fault says nothing, since the client's own sleep or line may have caused it.
+        let has_asked = self.entries.iter().any(|it| it.lacks);
+        let is_out_of_reach = |it: &Entry| match it.fault {
+            Some(Fault::Lied) => true,
+            fault => fault.is_some() && has_asked && it.misses >= ENOUGH_MISSES,
+        };
         others.clone().filter(|it| it.lacks).count() + 1 >= ENOUGH_LACK
-            || others.all(|it| it.lacks || it.fault.is_some())
+            || others.all(|it| it.lacks || is_out_of_reach(it))
     }
 
     /// The refusal that ends the client, once no gateway is left to try. After it has been served, most must agree.

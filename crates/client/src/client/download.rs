@@ -3,8 +3,24 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use murmuration_chain::ledger::Ledger;
+use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::snapshot::PIECE_BYTES;
-use murmuration_chain::types::{Hash, Malformed};
+use murmuration_chain::types::{CheckpointId, Hash, LedgerVersion, Malformed};
+
+use super::reader::Trouble;
+use super::trust::Trust;
+use super::{Ended, Fault};
+
+/// What a gateway's answer makes of a checkpoint.
+pub(super) enum Fetched {
+    Part {
+        is_new: bool,
+    },
+    All(Box<Ledger>),
+    /// The reader must choose again. The gateway is at fault unless the checkpoint may be of a lost run.
+    Nothing(Result<(), Fault>),
+}
 
 pub(super) struct Download {
     /// Each part's hash, and the part once it has come. The outline is first, and brings the rest.
@@ -33,6 +49,25 @@ impl Download {
             self.parts.extend(bytes.as_chunks().0.iter().map(|&hash| (hash, None)));
         }
         Ok(true)
+    }
+
+    /// Takes the answer for a part of a checkpoint.
+    pub fn take_checkpoint(
+        &mut self,
+        (id, part, bytes): (CheckpointId, u16, Option<Bytes>),
+        trust: &mut Trust,
+    ) -> Result<Fetched, Trouble> {
+        let is_new = match bytes.map(|it| self.take(part, it)) {
+            Some(Ok(is_new)) => is_new,
+            _ if trust.drop_checkpoint(id) => return Ok(Fetched::Nothing(Ok(()))),
+            Some(Err(Malformed)) => return Err(Fault::Lied.into()),
+            None => return Ok(Fetched::Nothing(Err(Fault::Lacks))),
+        };
+        let Some(bytes) = self.whole() else { return Ok(Fetched::Part { is_new }) };
+        if Ledger::version_needed(&bytes) > LedgerVersion::NEWEST {
+            return Err(Ended::TooOld.into());
+        }
+        Ok(Fetched::All(unpack(&bytes).and_then(Ledger::validated)?.into()))
     }
 
     /// Some of its bytes, or else the parts that those need.

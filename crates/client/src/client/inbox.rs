@@ -2,6 +2,7 @@
 //! So once too much waits, it drops what follows, and fetches that again when the game has got there.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::{Item, Reading};
 use crate::{Bookmark, Delivery};
@@ -12,8 +13,8 @@ const MOST_BYTES: usize = 32 << 20;
 pub(super) struct Inbox {
     readings: VecDeque<Reading>,
     bytes: usize,
-    /// The place after which it has dropped all.
-    cut: Option<Bookmark>,
+    /// The place after which it has dropped all, and the time there.
+    pub cut: Option<(Bookmark, Duration)>,
 }
 
 fn size(reading: &Reading) -> usize {
@@ -37,13 +38,15 @@ impl Inbox {
         if self.readings.pop_back_if(|last| is_time(last) && is_time(&reading)).is_none() {
             self.bytes += size(&reading);
         }
-        let (Reading::Item(Item { place, .. }) | Reading::Snapshot { place, .. }) = reading;
-        self.cut = (self.bytes > MOST_BYTES).then_some(place);
+        let end = match reading {
+            Reading::Item(Item { place, time, .. }) => (place, time),
+            Reading::Snapshot { place, .. } => (place, Duration::ZERO),
+        };
+        self.cut = (self.bytes > MOST_BYTES).then_some(end);
         self.readings.push_back(reading);
     }
 
-    /// The next reading, or else the place from which the stream must be read again.
-    pub fn pop(&mut self) -> Result<Reading, Option<Bookmark>> {
-        self.readings.pop_front().inspect(|it| self.bytes -= size(it)).ok_or(self.cut)
+    pub fn pop(&mut self) -> Option<Reading> {
+        self.readings.pop_front().inspect(|it| self.bytes -= size(it))
     }
 }

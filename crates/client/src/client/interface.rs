@@ -116,11 +116,16 @@ pub enum NotTaken {
 /// Why a client has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Ended {
-    /// The reader has had events that do not stand. Those up to this position do. It may [restart](crate::Client::restart).
+    /// The reader has had events that do not stand, or [a time](crate::Client::heed_time). Those up to this position do. It may [restart](crate::Client::restart).
     #[error(
         "the world has given up events after position {0} that this reader has had; start again from a snapshot or an earlier place"
     )]
     GivenUp(Position),
+    /// No gateway in reach knows the history of its place, or the trustees of its link.
+    #[error(
+        "no gateway knows the history of this place or link, as after a restored backup; start again from a snapshot, with a new link"
+    )]
+    UnknownHistory,
     /// The world has moved to rules that this release does not know.
     #[error("this world has moved to a later version; update the game")]
     TooOld,

@@ -7,12 +7,15 @@ mod download;
 mod follower;
 mod inbox;
 mod interface;
+mod keys;
 mod outbox;
 mod reader;
+mod runs;
 mod topics;
 mod trust;
 mod whole;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use murmuration_chain::client_event::scope;
@@ -22,21 +25,20 @@ use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
-    Identity, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer, Phase, Post, Refused, Round,
-    Ticket, Time,
+    HistoryId, Identity, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer, Phase, Post,
+    Refused, Round, Ticket, Time,
 };
 
 use self::connections::{Connections, Needs};
+use self::cursor::Cursor;
 use self::directory::Directory;
 pub use self::directory::Fault;
 use self::inbox::Inbox;
 pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
 use self::outbox::Outbox;
 use self::reader::{Hands, Reader, Trouble};
-use self::topics::SomeTopics;
 use self::trust::Trust;
-use self::whole::Whole;
-use crate::wire::{Hello, MAX_REPLY_BYTES, Reply, Request, Standing, VERSION};
+use crate::wire::{Hello, MAX_REPLY_BYTES, Object, Reply, Request, Standing, VERSION};
 use crate::{ConnectionId, Link};
 
 /// It looks at its connections this often. If it is woken much later, it takes itself to have been paused.
@@ -44,6 +46,7 @@ const TICK: Duration = Duration::from_millis(200);
 /// A world that has sealed nothing for a quiet batch and this long may be holding, or its gateways may both lie.
 const STANDSTILL: Duration = Duration::from_millis(1500);
 const GATEWAYS_IN_A_LINK: usize = 8;
+const STOPPED: Refused = Refused::NotLive(Phase::Stopped);
 
 /// One client of a world.
 ///
@@ -58,11 +61,20 @@ pub struct Client {
     connections: Connections,
     server: Option<ConnectionId>,
     topics: Option<Topics>,
+    /// It takes the whole stream for now, to compare its place with the world's.
+    is_comparing: bool,
+    shared: Shared,
     reader: Box<dyn Reader>,
     hands: Hands,
     phase: Phase,
     /// Its head, since when it has had that, and when it last looked for another standby because of that.
     progress: (Round, Time, Time),
+    /// The history that stands, as far as it has allowed for that, and the latest round that it has proved of it.
+    reached: (HistoryId, Round),
+    /// Since when its gateways have not known its history, and the round that one named then.
+    unknown_since: Option<(Time, Round)>,
+    /// The objects that it has fetched since it was last live, and the latest old round that it has been sent.
+    gains: (BTreeSet<Object>, Round),
     ended: Option<Ended>,
 }
 
@@ -80,13 +92,12 @@ impl Client {
             scope(&link.world.id(), link.founding),
             blake3::derive_key("murmuration fresh keys", &seed),
         );
-        let outbox = Outbox::new(identity.clone(), scope, secret);
-        let hands =
-            Hands { trust: Trust::new(&link, shared.scheme), inbox: Inbox::default(), outbox };
-        let reader: Box<dyn Reader> = match topics.clone() {
-            Some(topics) => Box::new(SomeTopics::new(topics, start, link.world.round_ms)),
-            None => Box::new(Whole::new(start, shared, link.world.round_ms)),
-        };
+        let outbox = Outbox::new(identity.clone(), scope, secret, link.world.round_ms);
+        let mut cursor = Cursor::new(link.world.round_ms, topics.clone());
+        cursor.reset(start.place());
+        let trust = Trust::new(&link, shared.scheme);
+        let hands = Hands { trust, cursor, inbox: Inbox::default(), outbox };
+        let reader = reader::new(topics.clone(), start, &shared);
         let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
         Self {
             identity,
@@ -95,10 +106,15 @@ impl Client {
             connections: Connections::new(directory),
             server: None,
             topics,
+            is_comparing: false,
+            shared,
             reader,
             hands,
             phase: Phase::Joining,
             progress: (Round(0), now, now),
+            reached: Default::default(),
+            unknown_since: None,
+            gains: Default::default(),
             ended: None,
             link,
         }
@@ -107,17 +123,30 @@ impl Client {
     /// Reads from another start. Items that were not read yet are dropped.
     pub fn restart(&mut self, now: Time, start: Start) {
         self.hands.inbox = Inbox::default();
-        self.ended.take_if(|it| matches!(it, Ended::GivenUp(_)));
-        self.reader.restart(start);
-        self.hands.trust.renew();
+        self.ended.take_if(|it| matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory));
+        self.read_from(start);
         self.wake(now);
+    }
+
+    /// Says that the game acts on the world's time, as by timers. The client then ends with [`Ended::GivenUp`] if the
+    /// world gives up rounds whose time it has handed out, even if they had no events. Otherwise it reads on, and
+    /// its stream goes back to the time of the next event.
+    pub fn heed_time(&mut self) {
+        self.hands.cursor.heeds_time = true;
+    }
+
+    /// Says that an earlier run may have published with this idempotency key, after its [status](Status::round) had
+    /// reached a round. A retry then makes no second event, however many keys the world has forgotten.
+    pub fn recall_key(&mut self, idempotency_key: &[u8], since: Round) {
+        let key = self.hands.outbox.key_of(idempotency_key);
+        self.hands.outbox.keys.note_call(key, since);
     }
 
     /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
     /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
     ///
     /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes, or
-    /// until all clients together have used 65,536 more keys.
+    /// until all clients together have used 65,536 more keys, unless the key is [recalled](Self::recall_key).
     pub fn publish(
         &mut self,
         now: Time,
@@ -127,8 +156,6 @@ impl Client {
         self.wake(now);
         if post.payload.len() > MAX_PAYLOAD_BYTES {
             return Err(Refused::TooLarge.into());
-        } else if self.ended.is_some() {
-            return Err(Refused::NotLive(Phase::Stopped).into());
         } else if self
             .topics
             .as_ref()
@@ -136,7 +163,11 @@ impl Client {
         {
             return Err(NotTaken::OtherTopic);
         }
-        Ok(self.hands.outbox.call(now, post, idempotency_key)?)
+        let outbox = &mut self.hands.outbox;
+        let key = idempotency_key.map(|it| outbox.key_of(it));
+        let ticket = outbox.call(now, post, key, self.ended.map(|_| STOPPED))?;
+        outbox.flush(&mut self.connections);
+        Ok(ticket)
     }
 
     /// Takes the next bytes of a connection, cut anywhere.
@@ -167,8 +198,10 @@ impl Client {
         }
         let outcome = self.reader.work(&mut self.hands);
         self.deal_with(self.server, outcome);
-        let outcome = self.choose();
-        self.deal_with(self.server, outcome);
+        if self.ended.is_none() {
+            let outcome = self.choose();
+            self.deal_with(self.server, outcome);
+        }
         if self.ended.is_some() {
             return;
         }
@@ -180,13 +213,16 @@ impl Client {
         if self.phase == Phase::Live {
             self.connections.draw_nearer(now, needs.head);
         }
-        let history = self.reader.ledger().map_or(self.hands.trust.history(), |it| it.history());
-        let history = (self.phase == Phase::Live).then_some(history);
-        self.hands.outbox.work(now, history, self.reader.ledger(), &mut self.connections);
         let has_moved = self.connections.server().map(|it| it.id) != self.server;
+        let is_live = self.phase == Phase::Live && !needs.is_waiting;
+        let live = is_live.then_some((&self.hands.trust, self.reader.ledger()));
+        self.hands.outbox.work(now, live, &mut self.connections);
         let next = if needs.has_work || has_moved { now } else { now + TICK };
         self.wake_at = self.connections.deadline().map_or(next, |it| it.min(next));
-        self.connections.ask(now, needs);
+        // The next call decides where a new gateway is to go on from.
+        if !has_moved {
+            self.connections.ask(now, needs);
+        }
     }
 
     /// The next thing for the driver to do.
@@ -196,12 +232,12 @@ impl Client {
 
     /// The next thing for the game, if there is one. Call it at any pace.
     pub fn read(&mut self, now: Time) -> Option<Reading> {
-        match self.hands.inbox.pop() {
-            Ok(reading) => return Some(reading),
-            Err(Some(place)) if self.ended.is_none() => self.restart(now, Start::After(place)),
-            Err(_) => {}
+        let reading = self.hands.inbox.pop();
+        if let (None, None, Some((place, time))) = (&reading, self.ended, self.hands.inbox.cut) {
+            self.restart(now, Start::After(place));
+            self.hands.cursor.time = time;
         }
-        None
+        reading
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout), unless the client has ended.
@@ -224,7 +260,7 @@ impl Client {
             (_, Phase::CatchingUp, _) => "this client is checking the rounds that it lacks".into(),
             _ => "this client is looking for a gateway and a checkpoint".into(),
         };
-        let (place, time) = self.reader.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
+        let (place, time) = self.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
         let (round, moves) = (self.progress.0, self.connections.moves);
         let last_fault = self.connections.last_fault.clone();
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
@@ -233,6 +269,11 @@ impl Client {
     /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
     pub fn sealed_snapshots(&self) -> &[Offer] {
         self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)
+    }
+
+    /// A number that rises whenever a client that is not live gets nearer to that. To start over does not count.
+    pub fn headway(&self) -> u64 {
+        (self.gains.1 + self.gains.0.len() as u64).0
     }
 
     /// Its link, brought up to date. One that is saved for the next start has fewer handovers to follow.
@@ -249,6 +290,30 @@ impl Client {
             mark,
             checkpoint: self.hands.trust.checkpoints.last().copied(),
             ..self.link.clone()
+        }
+    }
+
+    /// Its cursor, once the game has given that a place or been handed one.
+    fn cursor(&self) -> Option<&Cursor> {
+        self.reader.has_place().then_some(&self.hands.cursor)
+    }
+
+    fn read_from(&mut self, start: Start) {
+        self.hands.cursor.reset(start.place());
+        if self.is_comparing {
+            self.set_comparing(false);
+        }
+        self.reader.restart(start);
+        self.hands.trust.renew();
+        (self.reached.1, self.unknown_since) = (Round(0), None);
+        if self.ended.is_none() {
+            self.enter(Phase::Joining);
+        }
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        if std::mem::replace(&mut self.phase, phase) != phase {
+            self.connections.outputs.push_back(Output::Phase(phase));
         }
     }
 
@@ -269,45 +334,56 @@ impl Client {
                 self.connections.leave(self.now, id, fault);
             }
             (Err(Trouble::Liar(id)), _) => self.connections.leave(self.now, id, Fault::Lied),
-            (Err(Trouble::End(ended)), _) => {
-                self.hands.outbox.give_up(Refused::NotLive(Phase::Stopped));
-                self.hands.outbox.flush(&mut self.connections);
-                self.connections.close_all();
-                self.connections.outputs.push_back(Output::Ended(ended));
-                (self.ended, self.phase) = (Some(ended), Phase::Stopped);
-            }
+            (Err(Trouble::NeedsWholeStream), _) => self.set_comparing(true),
+            (Err(Trouble::End(Ended::GivenUp(stands))), _) => self.on_given_up(stands),
+            (Err(Trouble::End(ended)), _) => self.end(ended),
         }
     }
 
+    fn end(&mut self, ended: Ended) {
+        self.hands.outbox.give_up(STOPPED);
+        self.hands.outbox.flush(&mut self.connections);
+        self.connections.close_all();
+        self.connections.outputs.push_back(Output::Ended(ended));
+        (self.ended, self.phase) = (Some(ended), Phase::Stopped);
+    }
+
     fn choose(&mut self) -> Result<(), Trouble> {
+        if self.is_comparing && self.hands.cursor.unconfirmed().is_none() {
+            self.set_comparing(false);
+        }
+        self.review_history()?;
         let server = self.connections.server();
         let has_moved = std::mem::replace(&mut self.server, server.map(|it| it.id)) != self.server;
         let Some(server) = server else {
             let verdict = self.connections.directory.verdict().filter(|_| self.ended.is_none());
             return verdict.map_or(Ok(()), |it| Err(Ended::TurnedAway(it).into()));
         };
-        if has_moved {
-            self.reader.on_move(&server.standing);
-            self.hands.outbox.on_move();
-        }
-        if self.hands.trust.needs().is_some() {
-            return Ok(());
-        } else if !self.hands.trust.knows_its_history() {
-            return Err(Fault::Lacks.into());
-        }
-        self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
+        let (id, standing) = (server.id, server.standing.clone());
         let is_last_hope = self.connections.directory.is_last_hope(&server.address);
-        self.reader.choose(&self.hands.trust, &server.standing, is_last_hope)
+        if has_moved {
+            self.reader.on_move(&standing);
+            self.hands.outbox.on_move();
+            self.review_run(id);
+        }
+        if self.hands.trust.needs().is_some() || !self.review_bearings(is_last_hope)? {
+            return Ok(());
+        }
+        self.reader.choose(&mut self.hands, &standing, is_last_hope)
     }
 
     fn on_reply(&mut self, id: ConnectionId, mut reply: Reply) -> Result<(), Trouble> {
         let is_server = self.connections.server().is_some_and(|it| it.id == id);
+        if is_server && matches!(reply, Reply::Round(_) | Reply::SignedHead(_)) {
+            self.connections.note_same_run();
+        }
         let connection = self.connections.get(id).expect("the caller has found it");
         match &mut reply {
             Reply::Challenge(VERSION, challenge) if connection.greeted.is_none() => {
                 connection.greeted = Some(self.now);
                 let hello = Hello::new(&self.link.pass, &self.identity, challenge);
-                self.connections.send(id, &Request::Hello(Box::new(hello), self.topics.clone()));
+                let topics = self.topics.clone().filter(|_| !self.is_comparing);
+                self.connections.send(id, &Request::Hello(Box::new(hello), topics));
             }
             Reply::Challenge(VERSION, _) => return Err(Malformed.into()),
             Reply::Challenge(version, _) => return Err(Fault::OtherVersion(*version).into()),
@@ -330,15 +406,18 @@ impl Client {
                 self.reader.take(&mut self.hands, id, reply)?;
             }
             Reply::Object(object, _) if !connection.asked.contains(object) => {}
-            Reply::Object(object, bytes) => {
-                connection.asked.retain(|it| it != object);
-                let is_progress = if self.hands.trust.needs() == Some(*object) {
+            &mut Reply::Object(object, ref bytes) => {
+                connection.asked.retain(|&it| it != object);
+                let is_part = matches!(object, Object::Checkpoint(..) | Object::Snapshot(..));
+                let is_progress = if self.hands.trust.needs() == Some(object) {
                     self.hands.trust.take(bytes.as_deref()).map(|()| true)?
                 } else {
                     self.reader.take(&mut self.hands, id, reply)?
                 };
                 if is_progress && is_server {
                     self.connections.note_progress();
+                    self.gains.0.insert(object);
+                    self.unknown_since.take_if(|_| is_part);
                 }
             }
             Reply::Lacks(_) if !is_server => {}
@@ -348,7 +427,7 @@ impl Client {
     }
 
     fn on_standing(&mut self, id: ConnectionId, mut standing: Standing) -> Result<(), Trouble> {
-        let (known, world) = (self.hands.trust.histories.clone(), &self.link.world);
+        let world = &self.link.world;
         for recovery in std::mem::take(&mut standing.recoveries) {
             match self.hands.trust.histories.get(recovery.terms.history) {
                 None if !recovery.is_authentic(&world.id(), world.owner) => break,
@@ -359,10 +438,7 @@ impl Client {
         let (address, others) = (connection.address.clone(), std::mem::take(&mut standing.others));
         connection.standing = standing;
         self.connections.directory.refer(&address, &others);
-        if self.hands.trust.histories != known {
-            self.reader.on_recovery(&mut self.hands.trust);
-            self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
-        }
+        self.review_history()?;
         let latest = self.hands.trust.histories.latest();
         let stale = Vec::from_iter(self.connections.ready().map(|it| it.id).chain([id]));
         for id in stale {
@@ -378,6 +454,9 @@ impl Client {
         if self.progress.0 != needs.head || (needs.is_waiting && self.phase != Phase::Live) {
             self.progress = (needs.head, now, now);
         }
+        if needs.head > self.reached.1 || !needs.is_waiting {
+            (self.reached.1, self.unknown_since) = (self.reached.1.max(needs.head), None);
+        }
         let standstill = self.link.world.round() * QUIET_BATCH as u32 + STANDSTILL;
         let slack = if self.phase == Phase::Live { 2 * WINDOW } else { 0 };
         let own_claim = self.connections.server().and_then(|it| it.head);
@@ -389,6 +468,7 @@ impl Client {
             Some(claim) if (needs.is_waiting && slack == 0) || needs.head + slack < claim => {
                 Phase::CatchingUp
             }
+            Some(_) if self.hands.cursor.is_in_doubt() => Phase::Holding,
             Some(_) => Phase::Live,
         };
         if let Some(server) =
@@ -396,6 +476,12 @@ impl Client {
         {
             let address = server.address.clone();
             self.connections.directory.praise(&address);
+        }
+        let sent = needs.head.max(needs.unproved);
+        if phase == Phase::Live {
+            self.gains = Default::default();
+        } else if own_claim.is_some_and(|it| sent + WINDOW < it) {
+            self.gains.1 = self.gains.1.max(sent);
         }
         // Both gateways may be cut off, or in league.
         if now.since(self.progress.2) > standstill
@@ -405,8 +491,6 @@ impl Client {
             self.connections.leave(now, standby.id, Fault::Stalled);
             self.progress.2 = now;
         }
-        if std::mem::replace(&mut self.phase, phase) != phase {
-            self.connections.outputs.push_back(Output::Phase(phase));
-        }
+        self.enter(phase);
     }
 }

@@ -3,9 +3,12 @@
 //! The ledger delivers one copy of a signed event however many gateways carry it, and none after its last round. So
 //! a client sends again freely, and goes only by what it has proved. A gateway's word can hurry a retry, or end the
 //! retries, and never decides an answer.
+//!
+//! An event has one *entry* until its last signature has expired, and calls only wait on entries. Each entry counts
+//! only once the key of the one before has an event. A retry's key may have one already, which would cut that chain.
+//! So nothing is signed behind a possible retry until that is the first entry.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms, Void};
@@ -13,11 +16,13 @@ use murmuration_chain::keys;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{
-    Event, EventId, Hash, HistoryId, Identity, Post, Refused, Round, Ticket, Time,
+    Event, Hash, HistoryId, Identity, Position, Post, Refused, Round, Ticket, Time,
 };
 
 use super::connections::Connections;
-use super::{Output, Receipt};
+use super::keys::{Keys, Verdict};
+use super::trust::Trust;
+use super::{Fault, Output, Receipt};
 use crate::wire::Request;
 use crate::{Bookmark, ConnectionId};
 
@@ -31,29 +36,55 @@ const LIVES: u32 = 3;
 const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// What may be on its way, and what may wait. The first can be sent twice a second within a gateway's limit.
 const ROOM_BYTES: (usize, usize) = (256 << 10, 16 << 20);
-/// The ledger remembers no more idempotency keys than this, for all clients together.
-const KEYS_KEPT: usize = murmuration_chain::clients::ROOM;
 const CALL_BYTES: usize = 768;
+/// Possible retries go two at a time, so this many take about as long as a checkpoint does, which shows that they are none.
+const FEW_HELD_UP: usize = 8;
 const BUSY: Refused = Refused::Busy { retry_after: Duration::from_secs(1) };
 
-struct Call {
-    ticket: Ticket,
+/// A receipt or a refusal, or else the call's fate is unknown.
+type Answer = Option<Result<Receipt, Refused>>;
+
+struct Entry {
     post: Post,
     key: Key,
-    made: Time,
-    /// There is one while a copy may yet be delivered.
-    signed: Option<ClientEvent>,
+    /// The calls that wait on it, and when each was made, oldest first.
+    calls: VecDeque<(Ticket, Time)>,
+    /// The copy to send, and when it was sent.
+    signed: Option<(ClientEvent, Option<Time>)>,
+    /// The last round that could deliver any copy, until the client has seen that round.
+    valid_until: Option<(HistoryId, Round)>,
     lives: u32,
-    /// The first round of an earlier call with its key. The ledger takes it only if it remembers all since then.
-    retries_from: Option<Round>,
-    sent: Option<Time>,
+    /// Its key had no event when it was signed, as far as the client has seen since.
+    is_undelivered: bool,
+    /// No other run's copy can give its key an event before its turn either.
+    is_new: bool,
+    /// No other call of this client has used its key, and the client has seen all of its rounds.
+    is_only_use: bool,
     /// It is signed no more, and gets this answer unless a copy is delivered after all.
     doom: Option<Refused>,
 }
 
-impl Call {
+impl Entry {
     fn bytes(&self) -> usize {
-        CALL_BYTES + self.post.payload.len()
+        CALL_BYTES * self.calls.len().max(1) + self.post.payload.len()
+    }
+
+    /// Every failure passes through this. A refusal means that the key has no event, and that no copy can make one.
+    fn failure(&self, why: Refused) -> Answer {
+        (self.is_undelivered && self.valid_until.is_none()).then_some(Err(why))
+    }
+
+    /// The answer, if its key has an event with these contents.
+    fn outcome(&self, receipt: Receipt, fingerprint: [u8; 4]) -> Answer {
+        Some((fingerprint == self.post.fingerprint()).then_some(receipt).ok_or(Refused::KeyReused))
+    }
+}
+
+fn output(ticket: Ticket, answer: Answer) -> Output {
+    match answer {
+        Some(Ok(receipt)) => Output::Accepted(ticket, receipt),
+        Some(Err(why)) => Output::Refused(ticket, why),
+        None => Output::Unknown(ticket),
     }
 }
 
@@ -70,112 +101,168 @@ pub(super) struct Outbox {
     scope: Hash,
     seed: Hash,
     tickets: u64,
-    calls: VecDeque<Call>,
+    entries: VecDeque<Entry>,
     bytes: usize,
-    /// It has seen its own events of every round from its calls' first through this one.
+    pub keys: Keys,
+    /// The last round that its reader has proved, and the position there.
     head: Round,
+    position: Position,
+    /// It has been shown its entries' events up to here.
+    seen: Position,
+    last_delivered: Option<Key>,
+    /// From this round on, nothing that an earlier run signed can count.
+    alone_from: Option<Round>,
+    /// Entries wait behind possible retries for longer than it takes to fetch a checkpoint.
+    is_held_up: bool,
     /// The gateway that its events go to, and when to try the other because that has refused one.
     carrier: Option<ConnectionId>,
     retry_at: Option<Time>,
+    /// Since when its two gateways have had events to carry, and none has been delivered.
+    fruitless_since: Option<Time>,
     answers: Vec<Output>,
-    /// The round in which each idempotency key was first used, and those keys, oldest first.
-    first_uses: (BTreeMap<Key, Round>, VecDeque<Key>),
 }
 
 impl Outbox {
-    pub fn new(identity: Identity, scope: Hash, seed: Hash) -> Self {
-        let (tickets, calls, bytes, head, carrier, retry_at, answers, first_uses) =
-            Default::default();
+    pub fn new(identity: Identity, scope: Hash, seed: Hash, round_ms: u32) -> Self {
         Self {
+            keys: Keys::new(identity.id(), round_ms),
             identity,
             scope,
             seed,
-            tickets,
-            calls,
-            bytes,
-            head,
-            carrier,
-            retry_at,
-            answers,
-            first_uses,
+            tickets: 0,
+            entries: VecDeque::new(),
+            bytes: 0,
+            head: Round(0),
+            position: Position(0),
+            seen: Position(0),
+            last_delivered: None,
+            alone_from: None,
+            is_held_up: false,
+            carrier: None,
+            retry_at: None,
+            fruitless_since: None,
+            answers: Vec::new(),
         }
     }
 
-    pub fn call(&mut self, now: Time, post: Post, key: Option<&[u8]>) -> Result<Ticket, Refused> {
-        if self.bytes > ROOM_BYTES.1 {
-            return Err(BUSY);
-        }
+    pub fn key_of(&self, idempotency_key: &[u8]) -> Key {
+        Key::Chosen(keys::hash(self.identity.id(), idempotency_key))
+    }
+
+    /// Takes a call, unless it has no room or the client has an `obstacle`. A call with a key may be the retry of an
+    /// event that is delivered, so it then ends as unknown.
+    pub fn call(
+        &mut self,
+        now: Time,
+        post: Post,
+        chosen: Option<Key>,
+        obstacle: Option<Refused>,
+    ) -> Result<Ticket, Refused> {
         self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        if let Some(why) = obstacle.or((self.bytes > ROOM_BYTES.1).then_some(BUSY)) {
+            chosen.ok_or(why)?;
+            self.answers.push(Output::Unknown(ticket));
+            return Ok(ticket);
+        }
+        let is_same = |it: &&mut Entry| Some(it.key) == chosen && it.post == post;
+        if chosen.is_some()
+            && let Some(entry) = self.entries.iter_mut().find(is_same)
+        {
+            entry.calls.push_back((ticket, now));
+            (entry.lives, entry.doom, self.bytes) = (0, None, self.bytes + CALL_BYTES);
+            return Ok(ticket);
+        }
         let random = prefix(blake3::keyed_hash(&self.seed, &self.tickets.to_le_bytes()).as_bytes());
-        let chosen = key.map(|it| Key::Chosen(keys::hash(self.identity.id(), it)));
-        let (ticket, key) =
-            (Ticket(self.tickets), chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))));
-        let retries_from = chosen.and_then(|key| self.note_use(key));
-        let call = Call {
-            ticket,
+        let entry = Entry {
             post,
-            key,
-            made: now,
+            key: chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))),
+            calls: [(ticket, now)].into(),
             signed: None,
+            valid_until: None,
             lives: 0,
-            retries_from,
-            sent: None,
+            is_undelivered: chosen.is_none(),
+            is_new: chosen.is_none(),
+            is_only_use: false,
             doom: None,
         };
-        self.bytes += call.bytes();
-        self.calls.push_back(call);
+        self.bytes += entry.bytes();
+        self.entries.push_back(entry);
         Ok(ticket)
     }
 
-    /// Returns the round of the key's first use, unless this is that.
-    fn note_use(&mut self, key: Key) -> Option<Round> {
-        let (rounds, order) = &mut self.first_uses;
-        let first = rounds.get(&key).copied();
-        if first.is_none() {
-            rounds.insert(key, self.head);
-            order.push_back(key);
-            order
-                .drain(..order.len().saturating_sub(KEYS_KEPT))
-                .for_each(|it| _ = rounds.remove(&it));
-        }
-        first
-    }
-
-    /// Answers and takes out the calls for which there is an answer.
-    fn settle(&mut self, mut answer: impl FnMut(&mut Call) -> Option<Output>) {
-        self.calls.retain_mut(|call| {
-            let Some(answer) = answer(call) else { return true };
-            self.bytes -= call.bytes();
-            self.answers.push(answer);
-            false
-        });
+    /// Takes out an entry, and answers its calls.
+    fn settle(&mut self, index: usize, answer: Answer) {
+        let calls = self.entries.remove(index).into_iter().flat_map(|it| it.calls);
+        self.answers.extend(calls.map(|it| output(it.0, answer)));
     }
 
     /// Takes any proved event, with the hash of its key.
     pub fn on_event(&mut self, event: &Event, key: Option<u64>, place: Bookmark) {
-        if !self.calls.is_empty() && event.id.broadcaster == self.identity.id() {
-            self.settle(|call| {
-                (Some(call.key.number()) == key).then(|| {
-                    match (&call.post.topic, &call.post.payload) == (&event.topic, &event.payload) {
-                        true => accepted(call.ticket, event.id, place),
-                        false => Output::Refused(call.ticket, Refused::KeyReused),
-                    }
-                })
-            });
+        let Some(key) = key.filter(|_| event.id.broadcaster == self.identity.id()) else { return };
+        let post = Post { topic: event.topic.clone(), payload: event.payload.clone() };
+        let receipt = Receipt { id: event.id, position: place.position, place };
+        let own = self.entries.iter().position(|it| it.key.number() == key);
+        if own.is_none_or(|it| self.entries[it].key != Key::Fresh(key)) {
+            self.keys.note_event(key, receipt, post.fingerprint());
+        }
+        let Some(index) = own.filter(|&it| self.entries[it].valid_until.is_some()) else { return };
+        let (first, entry) = (&self.entries[0], &self.entries[index]);
+        let follows = entry.signed.as_ref().and_then(|it| it.0.terms.follows);
+        let has_old_event = follows == Some(first.key) && !first.is_undelivered;
+        self.last_delivered = Some(entry.key);
+        self.settle(index, entry.outcome(receipt, post.fingerprint()));
+        if has_old_event {
+            self.settle(0, None);
+        }
+        self.fruitless_since = None;
+    }
+
+    /// It has been shown all its events from `after` one position up to the end of a round.
+    pub fn on_rounds(&mut self, after: Position, (round, position): (Round, Position)) {
+        if after > self.seen {
+            self.keys.at_checkpoint = None;
+            self.lose_sight();
+        }
+        (self.head, self.position, self.seen) = (round, position, self.seen.max(position));
+    }
+
+    /// It will never be shown some rounds that may have delivered what it has signed.
+    fn lose_sight(&mut self) {
+        for entry in &mut self.entries {
+            let is_out = entry.valid_until.is_some();
+            entry.is_undelivered &= !is_out && matches!(entry.key, Key::Fresh(_));
+            if is_out {
+                entry.is_only_use = false;
+                self.answers.extend(entry.calls.drain(..).map(|it| Output::Unknown(it.0)));
+            }
         }
     }
 
-    /// All events of these rounds have been shown to it. Those of any rounds that it skipped never will be.
-    pub fn on_rounds(&mut self, rounds: RangeInclusive<Round>) {
-        if *rounds.start() > self.head + 1 && self.calls.iter().any(|it| it.signed.is_some()) {
-            self.give_up(BUSY);
-        }
-        self.head = self.head.max(*rounds.end());
+    /// Whatever it has been shown after this position may have been given up.
+    pub fn go_back(&mut self, stands: Position) {
+        self.seen = self.seen.min(stands);
+        self.keys.go_back(stands);
     }
 
-    /// Ends every call: as unknown if a copy may be out, and else with this refusal.
+    /// Ends every call.
     pub fn give_up(&mut self, why: Refused) {
-        self.settle(|call| Some(failed(call, why, false)));
+        self.end_calls(why, |_| true);
+    }
+
+    fn end_calls(&mut self, why: Refused, is_over: impl Fn(Time) -> bool) {
+        for entry in &mut self.entries {
+            while let Some((ticket, _)) = entry.calls.pop_front_if(|it| is_over(it.1)) {
+                self.answers.push(output(ticket, entry.failure(why)));
+            }
+        }
+        self.entries.retain(|it| it.valid_until.is_some() || !it.calls.is_empty());
+        self.bytes = self.entries.iter().map(Entry::bytes).sum();
+    }
+
+    /// Whether a client of topics should fetch a checkpoint, to tell new keys from retries.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.is_held_up && self.keys.at_checkpoint.is_none()
     }
 
     /// The client has moved to another gateway, so its events go there too.
@@ -185,37 +272,28 @@ impl Outbox {
 
     /// A gateway says that it has not carried an event.
     pub fn on_not_carried(&mut self, now: Time, from: ConnectionId, key: Key, why: Option<Void>) {
-        let Some(index) = self.calls.iter().position(|it| it.key == key) else { return };
+        let Some(entry) = self.entries.iter_mut().find(|it| it.key == key) else { return };
         if self.carrier == Some(from) {
             self.retry_at.get_or_insert(now + PAUSE_AFTER_REFUSAL);
         }
-        if let Some(why) = why.filter(lasts) {
-            self.calls.range_mut(index..).for_each(|it| it.doom = Some(Refused::Client(why)));
-        }
+        entry.doom = entry.doom.or(why.filter(lasts).map(Refused::Client));
     }
 
-    /// Answers what can be answered. If the client is live in a `history`, it also signs and sends what is due.
+    /// Answers what can be answered. If the client is `live`, it also signs and sends what is due.
     pub fn work(
         &mut self,
         now: Time,
-        history: Option<HistoryId>,
-        ledger: Option<&Ledger>,
+        live: Option<(&Trust, Option<&Ledger>)>,
         connections: &mut Connections,
     ) {
-        if self.calls.front().is_some_and(|it| now.since(it.made) > LONGEST_CALL) {
-            self.give_up(BUSY);
+        if let Some((trust, ledger)) = live {
+            let history = ledger.map_or(trust.history(), Ledger::history);
+            self.expire(history);
+            self.sign(now, history, trust, ledger);
+        } else {
+            self.fruitless_since = None;
         }
-        let (head, mut doom) = (self.head, None);
-        self.settle(|call| {
-            if call.signed.take_if(|it| it.terms.until <= head).is_some() && call.lives >= LIVES {
-                doom = Some(BUSY);
-            }
-            call.doom = call.doom.or(doom);
-            Some(failed(call, call.doom.filter(|_| call.signed.is_none())?, ledger.is_some()))
-        });
-        if let Some(history) = history {
-            self.sign(history, ledger.filter(|it| it.head == head));
-        }
+        self.end_calls(BUSY, |made| now.since(made) > LONGEST_CALL);
         self.send(now, connections);
         self.flush(connections);
     }
@@ -224,81 +302,129 @@ impl Outbox {
         connections.outputs.extend(self.answers.drain(..));
     }
 
-    fn sign(&mut self, history: HistoryId, ledger: Option<&Ledger>) {
-        let (identity, scope, from) = (self.identity.clone(), self.scope, self.head);
-        let (mut bytes, mut last, mut is_after_new) = (0, None, false);
-        self.settle(|call| {
-            bytes += call.bytes();
-            if call.doom.is_some() || bytes > ROOM_BYTES.0 {
-                return None;
-            } else if call.signed.is_none() {
-                let (key, follows) = (call.key, last.filter(|&it| it != call.key));
-                let terms = Terms {
-                    history,
-                    key,
-                    follows,
-                    from: call.retries_from.unwrap_or(from),
-                    until: from + LIFE_ROUNDS,
-                };
-                let event = ClientEvent::sign(&scope, &identity, terms, call.post.clone());
-                match ledger.map(|it| (it.answer(&event), it.admits(&event))) {
-                    Some((Some(Ok(it)), _)) => {
-                        return Some(accepted(
-                            call.ticket,
-                            it.id,
-                            Bookmark::new(it.position, history),
-                        ));
-                    }
-                    Some((Some(Err(why)), _)) => return Some(Output::Refused(call.ticket, why)),
-                    Some((_, Err(Void::Forgotten))) if call.retries_from.is_some() => {
-                        return Some(Output::Unknown(call.ticket));
-                    }
-                    Some((_, Err(why))) if lasts(&why) => {
-                        return Some(Output::Refused(call.ticket, Refused::Client(why)));
-                    }
-                    _ => {
-                        (call.signed, call.lives, is_after_new) =
-                            (Some(event), call.lives + 1, true)
-                    }
+    /// Drops the signatures that are of no use at the head of this history, and the entries that get no other.
+    fn expire(&mut self, history: HistoryId) {
+        let head = self.head;
+        self.entries.retain_mut(|entry| {
+            // One is for rounds to come if the world has gone back to a backup, or if the gateway is behind.
+            let fits = |it: &Terms| {
+                it.history == history && (1..=LIFE_ROUNDS).contains(&it.until.since(head))
+            };
+            entry.signed.take_if(|it| !fits(&it.0.terms));
+            if entry.valid_until.take_if(|it| *it <= (history, head)).is_some() {
+                entry.lives += 1;
+                entry.doom = entry.doom.or((entry.lives >= LIVES).then_some(BUSY));
+                if std::mem::take(&mut entry.is_only_use) {
+                    self.keys.forget_call(entry.key);
                 }
             }
-            // One that came before its forerunner was void.
-            call.sent.take_if(|_| is_after_new);
-            last = Some(call.key);
-            None
+            let Some(why) = entry.doom.filter(|_| entry.valid_until.is_none()) else { return true };
+            self.answers.extend(entry.calls.iter().map(|it| output(it.0, entry.failure(why))));
+            false
         });
     }
 
-    fn send(&mut self, now: Time, connections: &mut Connections) {
-        let oldest = self.calls.iter().find_map(|it| it.sent);
-        let is_overdue = oldest.is_some_and(|it| now.since(it) >= TRY_ANOTHER_AFTER)
-            | self.retry_at.take_if(|it| now >= *it).is_some();
-        let mut both =
-            connections.server().into_iter().chain(connections.standby()).map(|it| it.id);
-        if is_overdue || !both.clone().any(|it| Some(it) == self.carrier) {
-            self.carrier = both.clone().find(|&it| Some(it) != self.carrier).or(both.next());
-            self.calls.iter_mut().for_each(|it| it.sent = None);
+    fn sign(&mut self, now: Time, history: HistoryId, trust: &Trust, ledger: Option<&Ledger>) {
+        let until = self.head + LIFE_ROUNDS;
+        self.alone_from = Some(self.alone_from.map_or(until, |it| it.min(until)));
+        // The keys of the entries so far that may yet be delivered.
+        let (mut chain, mut index, mut bytes) = (Vec::new(), 0, 0);
+        let (mut must_wait, mut is_after_new) = (false, false);
+        while !must_wait && let Some(entry) = self.entries.get(index) {
+            let (key, follows) = (entry.key, chain.last().copied());
+            let is_signed = entry.signed.as_ref().is_some_and(|(it, _)| {
+                // A copy that follows an entry which has failed would never count.
+                it.terms.follows == follows || it.terms.follows == follows.or(self.last_delivered)
+            });
+            bytes += CALL_BYTES + entry.post.payload.len();
+            if bytes > ROOM_BYTES.0 || (!is_signed && chain.contains(&key)) {
+                break;
+            } else if !is_signed && entry.doom.is_none() && !entry.calls.is_empty() {
+                let terms = Terms { history, key, follows, from: self.head, until };
+                if let Err(answer) = self.sign_one(index, terms, trust, ledger) {
+                    self.settle(index, answer);
+                    continue;
+                }
+                is_after_new = true;
+            }
+            let entry = &mut self.entries[index];
+            // One that came before its forerunner was void.
+            entry.signed.iter_mut().filter(|_| is_after_new).for_each(|it| it.1 = None);
+            let is_near = |it: (HistoryId, Round)| it.1 <= until + LIFE_ROUNDS;
+            if entry.signed.is_some() || entry.valid_until.is_some_and(is_near) {
+                must_wait = !entry.is_new && !chain.is_empty();
+                chain.push(key);
+            }
+            index += 1;
         }
-        let Some(carrier) = self.carrier else { return };
-        for call in self.calls.iter_mut().filter(|it| it.sent.is_none()) {
-            if let Some(event) = &call.signed {
-                connections.send(carrier, &Request::Publish(event.bytes.clone()));
-                call.sent = Some(now);
+        let mut held_up = self.entries.range(index..).filter_map(|it| it.calls.front());
+        self.is_held_up = must_wait
+            && (held_up.next().is_some_and(|it| now.since(it.1) > TRY_ANOTHER_AFTER)
+                || held_up.nth(FEW_HELD_UP).is_some());
+    }
+
+    /// Signs an entry, unless what is known of its key gives the answer.
+    fn sign_one(
+        &mut self,
+        index: usize,
+        mut terms: Terms,
+        trust: &Trust,
+        ledger: Option<&Ledger>,
+    ) -> Result<(), Answer> {
+        let (entry, head) = (&mut self.entries[index], self.head);
+        match self.keys.judge(entry.key, head, ledger.map(|it| &it.clients), trust) {
+            Verdict::Delivered(receipt, fingerprint) => {
+                self.keys.note_call(entry.key, Round(receipt.id.timestamp.0 >> 8));
+                self.keys.note_event(entry.key.number(), receipt, fingerprint);
+                return Err(entry.outcome(receipt, fingerprint));
+            }
+            Verdict::Forgotten => {
+                (entry.is_undelivered, entry.doom) = (false, Some(BUSY));
+                return Ok(());
+            }
+            Verdict::Undelivered => entry.is_undelivered = true,
+            Verdict::Open(since) => {
+                (entry.is_undelivered, terms.from) = (false, since.map_or(head, |it| it.min(head)));
             }
         }
+        let event = ClientEvent::sign(&self.scope, &self.identity, terms, entry.post.clone());
+        if let Some(why) = ledger.and_then(|it| it.admits(&event).err()).filter(lasts) {
+            entry.doom = Some(Refused::Client(why));
+            return Ok(());
+        }
+        entry.is_new |= entry.is_undelivered && self.alone_from <= Some(head);
+        entry.is_only_use |= self.keys.note_call(entry.key, head);
+        entry.valid_until = entry.valid_until.max(Some((terms.history, terms.until)));
+        // What it saw further on may have been of another run.
+        (entry.signed, self.seen) = (Some((event, None)), self.position);
+        Ok(())
     }
-}
 
-fn accepted(ticket: Ticket, id: EventId, place: Bookmark) -> Output {
-    Output::Accepted(ticket, Receipt { id, position: place.position, place })
-}
-
-/// Only a ledger can show that no earlier call with the same idempotency key was delivered.
-fn failed(call: &Call, why: Refused, has_ledger: bool) -> Output {
-    let may_be_retry = matches!(call.key, Key::Chosen(_)) && !(has_ledger && call.lives > 0);
-    if call.signed.is_some() || may_be_retry {
-        Output::Unknown(call.ticket)
-    } else {
-        Output::Refused(call.ticket, why)
+    fn send(&mut self, now: Time, connections: &mut Connections) {
+        let oldest = self.entries.iter().find_map(|it| it.signed.as_ref()?.1);
+        let is_overdue = oldest.is_some_and(|it| now.since(it) >= TRY_ANOTHER_AFTER)
+            | self.retry_at.take_if(|it| now >= *it).is_some();
+        let has_copies = self.entries.iter().any(|it| it.signed.is_some());
+        self.fruitless_since = self.fruitless_since.or(Some(now)).filter(|_| has_copies);
+        // Both have had their turn, so a third takes the standby's place.
+        if let Some(id) = connections.standby().map(|it| it.id)
+            && (is_overdue && self.carrier == Some(id))
+            && self.fruitless_since.take_if(|it| now.since(*it) >= TRY_ANOTHER_AFTER).is_some()
+        {
+            connections.leave(now, id, Fault::Stalled);
+        }
+        let mut both =
+            connections.server().into_iter().chain(connections.standby()).map(|it| it.id);
+        let is_moving = is_overdue || !both.clone().any(|it| Some(it) == self.carrier);
+        if is_moving {
+            self.carrier = both.clone().find(|&it| Some(it) != self.carrier).or(both.next());
+        }
+        let Some(carrier) = self.carrier else { return };
+        for (event, sent) in self.entries.iter_mut().filter_map(|it| it.signed.as_mut()) {
+            if is_moving || sent.is_none() {
+                connections.send(carrier, &Request::Publish(event.bytes.clone()));
+                *sent = Some(now);
+            }
+        }
     }
 }

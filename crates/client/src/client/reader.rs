@@ -1,13 +1,17 @@
 //! What the two ways of reading a world have in common: the whole stream, and some topics.
 
 use murmuration_chain::ledger::Ledger;
+use murmuration_chain::memo::Shared;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::types::Malformed;
 
 use super::connections::Needs;
 use super::cursor::Cursor;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
+use super::topics::SomeTopics;
 use super::trust::Trust;
+use super::whole::Whole;
 use super::{Ended, Fault, Start};
 use crate::ConnectionId;
 use crate::wire::{Reply, Standing};
@@ -15,22 +19,31 @@ use crate::wire::{Reply, Standing};
 /// The parts that a reader is lent.
 pub(super) struct Hands {
     pub trust: Trust,
+    pub cursor: Cursor,
     pub inbox: Inbox,
     pub outbox: Outbox,
 }
 
+pub(super) fn new(topics: Option<Topics>, start: Start, shared: &Shared) -> Box<dyn Reader> {
+    match topics {
+        Some(topics) => Box::new(SomeTopics::new(topics, start)),
+        None => Box::new(Whole::new(start, shared.clone())),
+    }
+}
+
 pub(super) trait Reader: Send {
-    /// Its place, once it has one of its own or has handed anything out.
-    fn cursor(&self) -> Option<&Cursor>;
+    /// Whether the cursor's place is the game's: one that it gave, or that it has been handed.
+    fn has_place(&self) -> bool;
 
     fn ledger(&self) -> Option<&Ledger>;
 
+    /// Drops all that it has fetched. The cursor is the caller's to reset.
     fn restart(&mut self, start: Start);
 
     fn needs(&self) -> Needs;
 
-    /// Drops whatever it has of a history that the owner has given up.
-    fn on_recovery(&mut self, trust: &mut Trust);
+    /// Drops the rounds that it has followed, to start from a checkpoint again.
+    fn rewind(&mut self);
 
     /// Another gateway serves it now.
     fn on_move(&mut self, standing: &Standing);
@@ -38,7 +51,7 @@ pub(super) trait Reader: Send {
     /// Decides where to go on from, if that is open. It loses events only if no other gateway can help.
     fn choose(
         &mut self,
-        trust: &Trust,
+        hands: &mut Hands,
         standing: &Standing,
         is_last_hope: bool,
     ) -> Result<(), Trouble>;
@@ -61,6 +74,8 @@ pub(super) enum Trouble {
     Gateway(Fault),
     /// This one has sent a false round.
     Liar(ConnectionId),
+    /// A reader of topics cannot tell whether its place stands.
+    NeedsWholeStream,
     End(Ended),
 }
 

@@ -11,13 +11,12 @@ use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{CheckpointId, Malformed, Offer, Position, Round};
 
 use super::connections::Needs;
-use super::cursor::Cursor;
 use super::directory::Fault;
-use super::download::Download;
+use super::download::{Download, Fetched};
 use super::reader::{Hands, Reader, Trouble};
-use super::trust::Trust;
 use super::{Reading, Start};
 use crate::stream::Moment;
+use crate::stream::bookmark::checksum_of_prefix;
 use crate::wire::{Object, Reply, Request, Standing};
 use crate::{Bookmark, ConnectionId, Delivery};
 
@@ -29,6 +28,8 @@ enum Stage {
     /// It needs these parts next.
     FetchingSnapshot(Offer, Download, Vec<u16>),
     FetchingTip(CheckpointId),
+    /// In place of only its tip, since the outbox wants its keys.
+    FetchingCheckpoint(CheckpointId, Download),
     Following(Box<Following>),
 }
 
@@ -39,13 +40,14 @@ struct Following {
     passed: Round,
     /// Who has sent what is not proved yet.
     senders: BTreeSet<ConnectionId>,
+    /// The first round with topics that reaches the cursor's anchor, while that is unconfirmed.
+    at_anchor: Option<RoundEnd>,
 }
 
 pub(super) struct SomeTopics {
     topics: Topics,
     start: Start,
     stage: Stage,
-    cursor: Cursor,
     /// The tip and the round to go on from, once it knows the new trustees.
     resume: Option<(Tip, Round)>,
     /// A gateway has shown a head of the trustees whom this round drew.
@@ -53,15 +55,10 @@ pub(super) struct SomeTopics {
     course: u64,
 }
 
-fn place_in(trust: &Trust, end: &RoundEnd, position: Position) -> Bookmark {
-    trust.place(position, Some(u32::from_le_bytes(end.checksum).max(1)))
-}
-
 impl SomeTopics {
-    pub fn new(topics: Topics, start: Start, round_ms: u32) -> Self {
-        let (cursor, (resume, sought, course)) =
-            (Cursor::new(start.place(), round_ms), Default::default());
-        Self { topics, start, stage: Stage::Choosing, cursor, resume, sought, course }
+    pub fn new(topics: Topics, start: Start) -> Self {
+        let (resume, sought, course) = Default::default();
+        Self { topics, start, stage: Stage::Choosing, resume, sought, course }
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -69,35 +66,55 @@ impl SomeTopics {
     }
 
     /// Reads on from a tip, which is that of this round too.
-    fn follow(&mut self, trust: &Trust, tip: Tip, round: Round) -> Result<(), Trouble> {
-        if tip.end.position > self.cursor.place.position || tip.end.round > round {
+    fn follow(&mut self, hands: &Hands, tip: Tip, round: Round) -> Result<(), Trouble> {
+        let Hands { trust, cursor, .. } = hands;
+        if tip.end.position > cursor.place.position || tip.end.round > round {
             return Err(Malformed.into());
         }
         // The outbox must be shown even the events that the game has had.
         let reader = trust.topic_reader(self.topics.clone(), tip, tip.end.position)?;
+        let at_anchor = cursor.unconfirmed().filter(|&it| it <= tip.end.position).map(|_| tip.end);
         let following =
-            Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
+            Following { reader, proved: round, passed: round, senders: BTreeSet::new(), at_anchor };
         self.enter(Stage::Following(Box::new(following)));
         Ok(())
     }
 
-    fn start_at(&mut self, trust: &Trust, position: Position) -> Bookmark {
-        self.cursor.place = trust.place(position, None);
-        self.start = Start::After(self.cursor.place);
-        self.enter(Stage::Choosing);
-        self.cursor.place
+    /// Reads on from a checkpoint, whose tip a gateway has sent.
+    fn begin(
+        &mut self,
+        hands: &mut Hands,
+        from: ConnectionId,
+        (id, tip): (CheckpointId, Tip),
+    ) -> Result<(), Trouble> {
+        if tip.end.position > hands.cursor.place.position {
+            hands.cursor.skip_to(id.position, &hands.trust);
+        }
+        self.follow(hands, tip, id.round)?;
+        if let Stage::Following(it) = &mut self.stage {
+            it.senders.insert(from);
+        }
+        Ok(())
     }
 
-    fn on_first_head(&mut self, trust: &Trust, head: Head) -> Result<(), Trouble> {
+    fn start_at(&mut self, hands: &mut Hands, position: Position) -> Bookmark {
+        let place = hands.trust.place(position, None);
+        hands.cursor.reset(place);
+        self.start = Start::After(place);
+        self.enter(Stage::Choosing);
+        place
+    }
+
+    fn on_first_head(&mut self, hands: &mut Hands, head: Head) -> Result<(), Trouble> {
         match (self.start, head.snapshot) {
             (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
                 self.enter(Stage::FetchingSnapshot(offer, Download::new(offer.hash), vec![0]));
             }
-            (Start::Snapshot(Position(0)), _) => _ = self.start_at(trust, Position(0)),
+            (Start::Snapshot(Position(0)), _) => _ = self.start_at(hands, Position(0)),
             (Start::Snapshot(_), _) => {}
             _ => {
-                self.start_at(trust, head.end.position);
-                self.follow(trust, head.tip, head.end.round)?;
+                self.start_at(hands, head.end.position);
+                self.follow(hands, head.tip, head.end.round)?;
             }
         }
         Ok(())
@@ -122,7 +139,7 @@ impl SomeTopics {
             }
             Stage::AwaitingHead if signed.trustees == known => {
                 return if trust.has_signed(signed) {
-                    self.on_first_head(trust, head)
+                    self.on_first_head(hands, head)
                 } else {
                     Err(Malformed.into())
                 };
@@ -131,31 +148,30 @@ impl SomeTopics {
             Stage::Following(it) if head.tip.end.round <= it.passed => it,
             _ => return Ok(()),
         };
+        let after = following.reader.tip().end.position;
         let Ok(rounds) = following.reader.take_head(signed) else { return self.on_falsehood(from) };
         if following.reader.head() != Some(&head) {
             return Ok(());
         }
+        let at_anchor = following.at_anchor.filter(|it| it.round <= head.tip.end.round);
+        hands.cursor.confirm_by(&head, at_anchor)?;
         for round in rounds {
             for (event, key) in round.events {
-                let place = place_in(trust, &round.end, event.position);
-                hands.outbox.on_event(&event, key, place);
+                let place =
+                    trust.place(event.position, Some(checksum_of_prefix(round.end.checksum)));
                 let moment = Moment::within(round.end.time(), event.id.timestamp);
-                self.cursor.pass(place, moment, Delivery::Event(event))?;
+                hands.cursor.pass(place, moment, Delivery::Event(event.clone()))?;
+                hands.outbox.on_event(&event, key, place);
             }
         }
-        hands.outbox.on_rounds(following.proved + 1..=head.end.round);
+        hands.outbox.on_rounds(after, (head.end.round, head.end.position));
         (following.proved, following.passed) =
             (head.end.round, following.passed.max(head.end.round));
         if following.passed == following.proved {
             following.senders = BTreeSet::from([from]);
         }
-        // A reader of quiet topics should not have to go back to their last event.
-        if head.tip.end.position > self.cursor.place.position {
-            (self.cursor.place, self.cursor.is_unconfirmed) =
-                (place_in(trust, &head.tip.end, head.tip.end.position), false);
-        }
-        self.cursor.reach(head.end.position, Moment::after_rounds(head.end.time().end));
-        self.cursor.hand_out(&mut hands.inbox);
+        hands.cursor.reach_head(&head, trust)?;
+        hands.cursor.hand_out(&mut hands.inbox);
         Ok(())
     }
 
@@ -174,15 +190,15 @@ impl SomeTopics {
         if let Some(topics) = select_sections(offer, &self.topics, read) {
             let (position, bytes) =
                 (offer.position, Sections { topics, ..Sections::default() }.join());
-            let place = self.start_at(&hands.trust, position);
+            let place = self.start_at(hands, position);
             hands.inbox.push(Reading::Snapshot { place, bytes, before: Vec::new() });
         }
     }
 }
 
 impl Reader for SomeTopics {
-    fn cursor(&self) -> Option<&Cursor> {
-        matches!(self.start, Start::After(_)).then_some(&self.cursor)
+    fn has_place(&self) -> bool {
+        matches!(self.start, Start::After(_))
     }
 
     fn ledger(&self) -> Option<&Ledger> {
@@ -191,7 +207,6 @@ impl Reader for SomeTopics {
 
     fn restart(&mut self, start: Start) {
         (self.start, self.stage, self.resume) = (start, Stage::Choosing, None);
-        self.cursor = Cursor::new(start.place(), self.cursor.round_ms);
     }
 
     fn needs(&self) -> Needs {
@@ -208,6 +223,10 @@ impl Reader for SomeTopics {
                 ..needs
             },
             Stage::FetchingTip(id) => Needs { objects: vec![Object::Tip(id.round)], ..needs },
+            Stage::FetchingCheckpoint(id, download) => Needs {
+                objects: download.missing().map(|it| Object::Checkpoint(id.round, it)).collect(),
+                ..needs
+            },
             Stage::Following(it) => Needs {
                 follow: Some(Request::Follow(it.passed + 1)),
                 head: it.proved,
@@ -218,10 +237,10 @@ impl Reader for SomeTopics {
         }
     }
 
-    fn on_recovery(&mut self, trust: &mut Trust) {
-        if trust.history() < trust.histories.latest() {
-            (self.stage, self.resume) = (Stage::Choosing, None);
-            trust.renew();
+    fn rewind(&mut self) {
+        // A snapshot is fetched by its hash, so no gateway can give one of another run.
+        if !matches!(self.stage, Stage::FetchingSnapshot(..)) {
+            self.restart(self.start);
         }
     }
 
@@ -229,10 +248,11 @@ impl Reader for SomeTopics {
 
     fn choose(
         &mut self,
-        trust: &Trust,
+        hands: &mut Hands,
         standing: &Standing,
         is_last_hope: bool,
     ) -> Result<(), Trouble> {
+        let trust = &hands.trust;
         if !matches!(self.stage, Stage::Choosing) {
             return Ok(());
         } else if trust.pin.round() < std::mem::take(&mut self.sought)
@@ -240,22 +260,17 @@ impl Reader for SomeTopics {
         {
             return Err(Fault::Lacks.into());
         } else if let Some((tip, round)) = self.resume.take() {
-            return self.follow(trust, tip, round);
+            return self.follow(hands, tip, round);
+        } else if !self.has_place() {
+            self.enter(Stage::AwaitingHead);
+            return Ok(());
         }
-        let stage = match self.cursor() {
-            None => Stage::AwaitingHead,
-            Some(cursor) => {
-                let choice = trust.checkpoint_for(
-                    cursor.place.position,
-                    cursor.is_unconfirmed,
-                    standing.oldest,
-                );
-                Stage::FetchingTip(
-                    choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?,
-                )
-            }
-        };
-        self.enter(stage);
+        let choice = trust.checkpoint_for(hands.cursor.place.position, standing.oldest);
+        let id = choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
+        self.enter(match hands.outbox.wants_checkpoint() {
+            true => Stage::FetchingCheckpoint(id, Download::new(id.hash)),
+            false => Stage::FetchingTip(id),
+        });
         Ok(())
     }
 
@@ -272,6 +287,9 @@ impl Reader for SomeTopics {
             {
                 it.senders.insert(from);
                 it.passed = slice.end.round;
+                if hands.cursor.unconfirmed().is_some_and(|it| it <= slice.end.position) {
+                    it.at_anchor.get_or_insert(slice.end);
+                }
                 it.reader.take_slice(&slice).or_else(|_| self.on_falsehood(from))?;
             }
             (Reply::NoTopics(after, through), Stage::Following(it))
@@ -280,16 +298,31 @@ impl Reader for SomeTopics {
                 it.senders.insert(from);
                 it.passed = through;
             }
-            (Reply::Object(Object::Tip(round), Some(bytes)), &mut Stage::FetchingTip(id))
+            (Reply::Object(Object::Tip(round), bytes), &mut Stage::FetchingTip(id))
                 if id.round == round =>
             {
-                let tip: Tip = unpack(&bytes)?;
-                if tip.end.position > self.cursor.place.position {
-                    self.cursor.skip_to(id.position, hands.trust.history());
+                let tip: Option<Tip> = bytes.as_deref().map(unpack).transpose()?;
+                self.stage = Stage::Choosing;
+                let fits = tip.is_some_and(|it| it.end.position <= id.position);
+                if fits || !hands.trust.drop_checkpoint(id) {
+                    self.begin(hands, from, (id, tip.ok_or(Fault::Lacks)?))?;
                 }
-                self.follow(&hands.trust, tip, round)?;
-                if let Stage::Following(it) = &mut self.stage {
-                    it.senders.insert(from);
+                return Ok(true);
+            }
+            (
+                Reply::Object(Object::Checkpoint(round, part), bytes),
+                &mut Stage::FetchingCheckpoint(id, ref mut download),
+            ) if id.round == round => {
+                match download.take_checkpoint((id, part, bytes), &mut hands.trust)? {
+                    Fetched::Part { is_new } => return Ok(is_new),
+                    Fetched::All(ledger) => {
+                        self.begin(hands, from, (id, ledger.topics.tip))?;
+                        hands.outbox.keys.at_checkpoint = Some(ledger.clients);
+                    }
+                    Fetched::Nothing(blame) => {
+                        self.stage = Stage::Choosing;
+                        blame?;
+                    }
                 }
                 return Ok(true);
             }
@@ -301,8 +334,7 @@ impl Reader for SomeTopics {
                 self.on_part(hands);
                 return Ok(is_new);
             }
-            (Reply::Object(Object::Tip(_), None), Stage::FetchingTip(_))
-            | (Reply::Object(Object::Snapshot(..), None), Stage::FetchingSnapshot(..))
+            (Reply::Object(Object::Snapshot(..), None), Stage::FetchingSnapshot(..))
             | (Reply::Lacks(_), Stage::Following(_)) => {
                 self.stage = Stage::Choosing;
                 return Err(Fault::Lacks.into());
@@ -312,7 +344,11 @@ impl Reader for SomeTopics {
         Ok(false)
     }
 
-    fn work(&mut self, _: &mut Hands) -> Result<(), Trouble> {
+    fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble> {
+        if hands.outbox.wants_checkpoint() && !self.needs().is_waiting {
+            self.rewind();
+            hands.trust.renew();
+        }
         Ok(())
     }
 }

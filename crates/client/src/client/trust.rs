@@ -25,8 +25,12 @@ pub(super) struct Trust {
     /// The latest trustees that it knows, and themselves once it has seen them.
     pub pin: Pin,
     pub trustees: Option<Arc<Trustees>>,
-    /// Those that are known to be true, oldest first.
+    /// Those that were true when it learned of them, oldest first.
     pub checkpoints: Vec<CheckpointId>,
+    /// Those up to this round are of the run that it is being shown. Later ones may be of a lost run.
+    sure_through: Round,
+    /// The last gateway that it asked does not know its trustees.
+    pub is_astray: bool,
     /// The owner's recoveries that it has heard of.
     pub histories: Histories,
     /// There is one while it follows the handovers.
@@ -43,6 +47,8 @@ impl Trust {
             trustees: None,
             histories: Histories::default(),
             checkpoints: Vec::from_iter(link.checkpoint),
+            sure_through: Round(0),
+            is_astray: false,
             descent: Some(Descent::new(pin)),
         }
     }
@@ -58,11 +64,18 @@ impl Trust {
 
     /// Takes the page that it needs. If the gateway can lead no further, what is known will have to do.
     pub fn take(&mut self, bytes: Option<&[u8]>) -> Result<(), Malformed> {
-        let (Some(descent), Some(bytes)) = (&mut self.descent, bytes) else {
+        let page: Option<Page> = bytes.map(unpack).transpose()?;
+        // Another run may have drawn other trustees in the same round.
+        let is_of_others = |page: &Page| {
+            let first = page.steps.first().map(|it| it.trustees.mark());
+            matches!((self.pin, first), (Pin::Trustees(own), Some(it)) if it.round == own.round && it != own)
+        };
+        let page = page.filter(|it| !is_of_others(it));
+        self.is_astray = page.is_none() && matches!(self.pin, Pin::Trustees(_));
+        let (Some(descent), Some(page), Some(bytes)) = (&mut self.descent, page, bytes) else {
             self.descent = None;
             return Ok(());
         };
-        let page: Page = unpack(bytes)?;
         descent.take((&self.world, &mut self.notary), &page, |_| false)?;
         let [first, last] = [0, page.steps.len() - 1].map(|it| &page.steps[it].trustees);
         let signed = descent.checkpoints();
@@ -76,22 +89,51 @@ impl Trust {
         };
         self.checkpoints.retain(|it| stands(it) && is_later(it));
         self.checkpoints.splice(..0, signed.iter().copied());
+        self.sure_through = signed.last().map_or(Round(0), |it| it.round);
         (self.pin, self.trustees) = (Pin::Trustees(last.mark()), Some(last.clone()));
         self.descent.take_if(|_| page.end.is_some() || bytes.len() < LEAST_PAGE_BYTES);
         Ok(())
     }
 
     /// The last checkpoint from a round on that loses nothing after a position, or else the first from that round on.
-    /// One from `before` the position is preferred, if that is asked.
     pub fn checkpoint_for(
         &self,
         position: Position,
-        before: bool,
         least: Round,
     ) -> Result<CheckpointId, Option<CheckpointId>> {
         let mut all = self.checkpoints.iter().copied().filter(|it| it.round >= least);
-        let earlier = all.clone().rfind(|it| before && it.position < position);
-        earlier.or(all.clone().rfind(|it| it.position <= position)).ok_or(all.next())
+        all.clone().rfind(|it| it.position <= position).ok_or(all.next())
+    }
+
+    pub fn sure_checkpoints(&self) -> impl Iterator<Item = CheckpointId> {
+        self.checkpoints.iter().copied().take_while(|it| it.round <= self.sure_through)
+    }
+
+    /// Drops a checkpoint that a gateway cannot give, if it may be of a lost run and an earlier one is known.
+    /// Returns whether it has.
+    pub fn drop_checkpoint(&mut self, id: CheckpointId) -> bool {
+        let earlier = self.checkpoints.partition_point(|it| it.round < id.round);
+        let is_doubtful = id.round > self.sure_through && earlier > 0;
+        if is_doubtful {
+            self.checkpoints.truncate(earlier);
+        }
+        is_doubtful
+    }
+
+    /// Goes by the trustee that the owner's last recovery has seated, unless its own are known to come after that.
+    /// Nothing but this signature of the owner's moves the pin back. Returns whether it has moved.
+    pub fn pin_last_recovery(&mut self) -> bool {
+        let latest = self.histories.latest();
+        let seated = self.histories.get(latest).and_then(Trustees::of_recovery);
+        let Some(seated) = seated.filter(|_| self.history() < latest) else { return false };
+        if self.trustees.is_some()
+            && let Lineage::Until(branch) = self.histories.lineage(self.history())
+        {
+            self.checkpoints.retain(|it| it.round <= branch.round);
+        }
+        (self.pin, self.trustees) = (Pin::Trustees(seated.mark()), Some(seated.into()));
+        self.descent = Some(Descent::new(self.pin));
+        true
     }
 
     /// That of its trustees.
@@ -134,8 +176,11 @@ impl Trust {
         {
             (self.pin, self.trustees) = (Pin::Trustees(sitting.mark()), Some(sitting.clone()));
         }
-        if self.checkpoints.last().is_none_or(|it| it.round < ledger.checkpoint.0) {
-            self.checkpoints = ledger.checkpoints().collect();
+        if self.checkpoints.is_empty() || self.sure_through < ledger.checkpoint.0 {
+            self.checkpoints.retain(|it| it.round > ledger.head);
+            self.checkpoints.splice(..0, ledger.checkpoints());
+            self.sure_through = ledger.checkpoint.0;
         }
+        self.checkpoints.retain(|it| it.round <= self.sure_through || it.round > ledger.head);
     }
 }

@@ -3,20 +3,19 @@
 use murmuration_chain::histories::Lineage;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
-use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{CheckpointId, LedgerVersion, Offer, Position, Round};
 
 use super::connections::Needs;
-use super::cursor::Cursor;
+use super::cursor::{Cursor, checksums_of};
 use super::directory::Fault;
-use super::download::Download;
+use super::download::{Download, Fetched};
 use super::follower::Follower;
 use super::inbox::Inbox;
 use super::reader::{Hands, Reader, Trouble};
 use super::trust::Trust;
 use super::{Ended, Reading, Start};
 use crate::stream::Moment;
-use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint};
+use crate::stream::bookmark::checksum_of_block;
 use crate::wire::{Object, Reply, Request, Standing};
 use crate::{Bookmark, ConnectionId, Delivery, Presence};
 
@@ -49,11 +48,9 @@ pub(super) struct Whole {
     start: Start,
     stage: Stage,
     shared: Shared,
-    round_ms: u32,
     follower: Option<Follower>,
     /// The serving gateway lacks the follower's next round.
     is_stranded: bool,
-    cursor: Cursor,
     awaited: Option<Awaited>,
     course: u64,
 }
@@ -68,64 +65,53 @@ fn stands(ledger: &Ledger, trust: &Trust) -> bool {
 }
 
 impl Whole {
-    pub fn new(start: Start, shared: Shared, round_ms: u32) -> Self {
-        let (cursor, stage) = (Cursor::new(start.place(), round_ms), Stage::Choosing);
+    pub fn new(start: Start, shared: Shared) -> Self {
         let (follower, is_stranded, awaited, course) = Default::default();
-        Self { start, stage, shared, round_ms, follower, is_stranded, cursor, awaited, course }
+        Self { start, stage: Stage::Choosing, shared, follower, is_stranded, awaited, course }
     }
 
     fn following(&self) -> Option<&Follower> {
         self.follower.as_ref().filter(|_| matches!(self.stage, Stage::Following))
     }
 
-    /// Whether the reader has been handed anything, or has a place of its own.
-    fn has_place(&self) -> bool {
-        matches!(self.start, Start::After(_))
-    }
-
     /// Learns from a true ledger, and checks that it and the reader are still in the history that stands.
-    fn vet(&mut self, trust: &mut Trust, ledger: &Ledger) -> Result<(), Trouble> {
+    fn vet(&mut self, trust: &mut Trust, cursor: &Cursor, ledger: &Ledger) -> Result<(), Trouble> {
         trust.learn(ledger);
-        let place = self.cursor().map_or(Ok(()), |it| it.survives(&trust.histories));
-        let both = place.and(stands(ledger, trust).then_some(()).ok_or(Fault::Lacks.into()));
-        both.inspect_err(|_| (self.follower, self.stage) = (None, Stage::Choosing))
+        if self.has_place() {
+            cursor.survives(&trust.histories)?;
+        }
+        if !stands(ledger, trust) {
+            self.rewind();
+            return Err(Fault::Lacks.into());
+        }
+        Ok(())
     }
 
     /// Starts from a checkpoint whose hash is known to be true.
-    fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
-        if Ledger::version_needed(bytes) > LedgerVersion::NEWEST {
-            return Err(Ended::TooOld.into());
-        }
-        let ledger = unpack(bytes).and_then(Ledger::validated)?;
-        self.vet(trust, &ledger)?;
-        let (position, history) = (ledger.position, trust.histories.history_at(ledger.position));
-        let mut checksums =
-            ledger.checkpoints().filter(|it| it.position == position).map(checksum_of_checkpoint);
-        if self.start == Start::Recent || self.awaited.is_some() {
-            let checksum = checksums.next().filter(|_| position > Position(0));
-            self.cursor.place = Bookmark { checksum, ..Bookmark::new(position, history) };
-        }
-        drop(checksums);
+    fn begin(&mut self, hands: &mut Hands, ledger: Ledger) -> Result<(), Trouble> {
+        let Hands { trust, cursor, .. } = hands;
+        self.vet(trust, cursor, &ledger)?;
+        let position = ledger.position;
         // Nobody retains the rounds after the snapshot.
-        if self.awaited.take_if(|it| it.offer.position < position).is_some() {
-            self.cursor.place = Bookmark::default();
+        self.awaited.take_if(|it| it.offer.position < position);
+        if self.start == Start::Recent || self.awaited.is_some() {
+            let checksum = checksums_of(&ledger).next().filter(|_| position > Position(0));
+            cursor.reset(trust.place(position, checksum));
+        } else if !self.has_place() {
+            cursor.reset(Bookmark::default());
         }
-        self.cursor.skip_to(position, history);
-        // A member whose log begins at a checkpoint hands out that one's checksum.
-        let Bookmark { position: own, checksum, .. } = self.cursor.place;
-        let mut there = trust.checkpoints.iter().filter(|it| it.position == own);
-        self.cursor.is_unconfirmed &=
-            position < own && !there.any(|&it| Some(checksum_of_checkpoint(it)) == checksum);
+        cursor.skip_to(position, trust);
+        cursor.begin_at(&ledger)?;
         match &mut self.awaited {
-            Some(awaited) => awaited.first = self.cursor.place,
-            None => self.start = Start::After(self.cursor.place),
+            Some(awaited) => awaited.first = cursor.place,
+            None => self.start = Start::After(cursor.place),
         }
         self.follower = Some(Follower::new(ledger, self.shared.clone()));
         (self.stage, self.course) = (Stage::Following, self.course + 1);
         Ok(())
     }
 
-    fn advance(&mut self, Hands { trust, outbox, .. }: &mut Hands) -> Result<(), Trouble> {
+    fn advance(&mut self, Hands { trust, cursor, outbox, .. }: &mut Hands) -> Result<(), Trouble> {
         let follower = self.follower.as_mut().expect("the caller has looked");
         if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
             return Err(Ended::TooOld.into());
@@ -135,22 +121,22 @@ impl Whole {
             .inspect_err(|_| self.course += 1)
             .map_err(|(by, _)| Trouble::Liar(by))?;
         let ledger = follower.ledger.clone();
-        self.vet(trust, &ledger)?;
+        self.vet(trust, cursor, &ledger)?;
         for block in &blocks {
             let place = |position| trust.place(position, Some(checksum_of_block(block)));
             for it in Presence::of(block) {
-                self.cursor.pass(
+                cursor.pass(
                     place(it.position),
                     Moment::of(block, it.timestamp),
                     Delivery::Presence(it),
                 )?;
             }
             for (it, &key) in block.events().iter().zip(block.keys.iter()) {
-                outbox.on_event(it, key, place(it.position));
                 let moment = Moment::of(block, it.id.timestamp);
-                self.cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
+                cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
+                outbox.on_event(it, key, place(it.position));
             }
-            outbox.on_rounds(block.round()..=block.round());
+            outbox.on_rounds(block.after(), (block.round(), block.through()));
         }
         if let Some(awaited) = &mut self.awaited {
             awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
@@ -164,13 +150,17 @@ impl Whole {
     }
 
     /// Returns false while a snapshot is still awaited.
-    fn hand_out_snapshot(&mut self, ledger: &Ledger, inbox: &mut Inbox) -> bool {
+    fn hand_out_snapshot(
+        &mut self,
+        ledger: &Ledger,
+        cursor: &mut Cursor,
+        inbox: &mut Inbox,
+    ) -> bool {
         let Some(awaited) = &mut self.awaited else { return true };
         awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
         let Some(bytes) = awaited.download.whole() else { return false };
-        let count =
-            self.cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
-        let before = Vec::from_iter(self.cursor.items.drain(..count));
+        let count = cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
+        let before = Vec::from_iter(cursor.items.drain(..count));
         let place = before.last().map_or(awaited.first, |it| it.place);
         inbox.push(Reading::Snapshot { place, bytes, before });
         (self.awaited, self.start) = (None, Start::After(place));
@@ -179,14 +169,13 @@ impl Whole {
 }
 
 impl Reader for Whole {
-    fn cursor(&self) -> Option<&Cursor> {
-        self.has_place().then_some(&self.cursor)
+    fn has_place(&self) -> bool {
+        matches!(self.start, Start::After(_))
     }
 
-    fn on_recovery(&mut self, trust: &mut Trust) {
-        if self.ledger().is_none_or(|it| !stands(it, trust)) {
-            (self.follower, self.stage) = (None, Stage::Choosing);
-            trust.renew();
+    fn rewind(&mut self) {
+        if self.follower.take().is_some() {
+            self.stage = Stage::Choosing;
         }
     }
 
@@ -195,8 +184,7 @@ impl Reader for Whole {
     }
 
     fn restart(&mut self, start: Start) {
-        *self =
-            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
+        *self = Self { course: self.course, ..Self::new(start, self.shared.clone()) };
     }
 
     fn needs(&self) -> Needs {
@@ -235,7 +223,7 @@ impl Reader for Whole {
 
     fn choose(
         &mut self,
-        trust: &Trust,
+        Hands { trust, cursor, .. }: &mut Hands,
         standing: &Standing,
         is_last_hope: bool,
     ) -> Result<(), Trouble> {
@@ -243,15 +231,17 @@ impl Reader for Whole {
             return Ok(());
         }
         let is_stranded = std::mem::take(&mut self.is_stranded);
+        let earlier = self.awaited.take();
         if !self.has_place() {
             self.restart(self.start);
         }
         let target = match (self.start, standing.snapshot) {
-            (Start::After(_), _) => self.cursor.place.position,
+            (Start::After(_), _) => cursor.place.position,
             (Start::Recent, _) => Position(u64::MAX),
             (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
-                let (download, (is_sealed, first, held_bytes)) =
-                    (Download::new(offer.hash), Default::default());
+                let earlier = earlier.filter(|it| it.offer == offer).map(|it| it.download);
+                let download = earlier.unwrap_or_else(|| Download::new(offer.hash));
+                let (is_sealed, first, held_bytes) = Default::default();
                 self.awaited = Some(Awaited { offer, download, is_sealed, first, held_bytes });
                 offer.position
             }
@@ -260,7 +250,7 @@ impl Reader for Whole {
         };
         let head = self.ledger().map(|it| it.head);
         let least = standing.oldest.max(head.map_or(Round(0), |it| it + 1));
-        let best = trust.checkpoint_for(target, self.cursor.is_unconfirmed, least);
+        let best = trust.checkpoint_for(target, least);
         if !is_stranded
             && head.is_some_and(|head| best.ok().is_none_or(|it| it.round <= head + JUMP_ROUNDS))
         {
@@ -278,40 +268,41 @@ impl Reader for Whole {
         from: ConnectionId,
         reply: Reply,
     ) -> Result<bool, Trouble> {
-        let (download, part, bytes) = match (reply, &mut self.stage, &mut self.awaited) {
+        match (reply, &mut self.stage, &mut self.awaited) {
             (Reply::Round(round), Stage::Following, _) => {
                 self.follower.as_mut().map(|it| it.take(from, round)).transpose()?;
-                return Ok(false);
+                Ok(false)
             }
             (Reply::Lacks(round), Stage::Following, _)
                 if self.follower.iter().any(|it| it.next() == round) =>
             {
                 self.is_stranded = true;
-                return Ok(false);
+                Ok(false)
             }
             (Reply::Object(Object::Checkpoint(round, part), bytes), Stage::Fetching(id, it), _)
                 if id.round == round =>
             {
-                (it, part, bytes)
+                match it.take_checkpoint((*id, part, bytes), &mut hands.trust)? {
+                    Fetched::Part { is_new } => return Ok(is_new),
+                    Fetched::All(ledger) => self.begin(hands, *ledger)?,
+                    Fetched::Nothing(blame) => {
+                        self.stage = Stage::Choosing;
+                        blame?;
+                    }
+                }
+                Ok(true)
             }
             (Reply::Object(Object::Snapshot(offer, part), bytes), _, Some(it))
                 if it.offer == offer =>
             {
-                (&mut it.download, part, bytes)
+                let Some(bytes) = bytes else {
+                    self.stage = Stage::Choosing;
+                    return Err(Fault::Lacks.into());
+                };
+                Ok(it.download.take(part, bytes)?)
             }
-            _ => return Ok(false),
-        };
-        let Some(bytes) = bytes else {
-            self.stage = Stage::Choosing;
-            return Err(Fault::Lacks.into());
-        };
-        let is_new = download.take(part, bytes)?;
-        if let Stage::Fetching(_, download) = &self.stage
-            && let Some(bytes) = download.whole()
-        {
-            self.begin(&mut hands.trust, &bytes)?;
+            _ => Ok(false),
         }
-        Ok(is_new)
     }
 
     fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble> {
@@ -325,10 +316,10 @@ impl Reader for Whole {
         let has_ended = matches!(outcome, Err(Trouble::End(_)));
         let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
         let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
-        hands.outbox.on_rounds(ledger.head + 1..=ledger.head);
-        if self.hand_out_snapshot(&ledger, &mut hands.inbox) {
-            self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
-            self.cursor.hand_out(&mut hands.inbox);
+        hands.outbox.on_rounds(ledger.position, (ledger.head, ledger.position));
+        if self.hand_out_snapshot(&ledger, &mut hands.cursor, &mut hands.inbox) {
+            hands.cursor.reach_ledger(&ledger)?;
+            hands.cursor.hand_out(&mut hands.inbox);
         }
         let mut far = hands
             .trust

@@ -11,7 +11,7 @@ use murmuration_chain::types::*;
 use murmuration_client::wire::{Reply, frame};
 use murmuration_client::{Config, Start};
 
-use crate::town::{Town, identity, ore};
+use crate::town::{Town, identity};
 
 #[test]
 #[should_panic(expected = "the client follows a made-up history")]
@@ -109,20 +109,4 @@ fn known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s() {
 fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine() {
     let (_, heads) = cost_of_a_hundredth(1);
     assert!(heads <= 5, "it checks {heads} heads a second");
-}
-
-/// Two members that are leaving do the same, for a few seconds (journal 1882).
-#[test]
-#[should_panic(expected = "it has tried no third gateway")]
-fn known_issue_a_call_waits_while_both_gateways_serve_the_stream_and_carry_nothing() {
-    let mut town = Town::of(4);
-    let player = town.join_for_ore(Start::Recent);
-    town.chatter(15.0, 40);
-    town.houses.iter_mut().for_each(|it| it.censors = it.gateway.stats().connections > 0);
-    assert_eq!(town.houses.iter().filter(|it| it.censors).count(), 2);
-    let post = Post { topic: ore(), payload: "a bid".into() };
-    let ticket = town.players[player].client.publish(town.now, post, None).unwrap();
-    town.chatter(15.0, 40);
-    let answer = town.players[player].answers.get(&ticket);
-    assert!(matches!(answer, Some(Some(Ok(_)))), "it has tried no third gateway");
 }

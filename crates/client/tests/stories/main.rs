@@ -7,5 +7,7 @@ mod known_issues;
 mod publishing;
 mod reading;
 mod recoveries;
+mod retries;
+mod runs;
 mod topics;
 mod town;

@@ -92,3 +92,18 @@ fn a_client_is_told_at_once_what_it_cannot_publish() {
     let void = murmuration_chain::client_event::Void::Member;
     assert_eq!(town.players[twin].answers[&ticket], Some(Err(Refused::Client(void))));
 }
+
+/// Two members that are leaving do the same, for a few seconds (journal 1882).
+#[test]
+fn a_call_goes_to_a_third_gateway_if_both_serve_the_stream_and_carry_nothing() {
+    let mut town = Town::of(4);
+    let player = town.join_for_ore(Start::Recent);
+    town.chatter(15.0, 40);
+    town.houses.iter_mut().for_each(|it| it.censors = it.gateway.stats().connections > 0);
+    assert_eq!(town.houses.iter().filter(|it| it.censors).count(), 2);
+    let post = Post { topic: ore(), payload: "a bid".into() };
+    let ticket = town.players[player].client.publish(town.now, post, None).unwrap();
+    town.chatter(15.0, 40);
+    let answer = town.players[player].answers.get(&ticket);
+    assert!(matches!(answer, Some(Some(Ok(_)))), "it has tried no third gateway");
+}

@@ -194,3 +194,24 @@ fn a_client_leaves_a_hub_for_a_gateway_that_is_as_near_and_returns_if_no_other_i
         (hub, town.events_of_ore())
     );
 }
+
+#[test]
+fn a_client_that_has_slept_asks_the_far_gateway_before_it_takes_a_gap() {
+    let mut town = Town::of(2);
+    town.near = Some(0);
+    let players = [town.join_from_the_beginning(), town.join_for_ore(Start::Recent)];
+    town.run(5.0);
+    town.players.iter_mut().for_each(|it| it.is_asleep = true);
+    town.chatter(40.0, 8000);
+    town.houses[0].oldest = town.houses[0].peer.status(town.now).checkpoint.unwrap().round;
+    town.run(8.0);
+    // The far one is slow to answer.
+    town.houses[1].is_down = true;
+    town.players.iter_mut().for_each(|it| it.is_asleep = false);
+    town.run(1.0);
+    town.houses[1].is_down = false;
+    town.run(20.0);
+    assert_eq!(players.map(|it| town.players[it].gaps()), [[], []]);
+    assert!(town.players[players[0]].events() == town.houses[0].events);
+    assert!(town.players[players[1]].events() == town.events_of_ore());
+}

@@ -1,26 +1,8 @@
-use murmuration_chain::change::Recovery;
-use murmuration_chain::recovery::OwnerCommand;
 use murmuration_chain::types::*;
 use murmuration_client::wire::Reply;
 use murmuration_client::{Ended, Start};
 
-use crate::town::{Town, owner};
-
-/// Has the first house go on alone.
-fn recover(town: &mut Town) {
-    town.houses.iter_mut().enumerate().for_each(|(index, it)| it.is_down = index > 0);
-    town.run(8.0);
-    town.houses[0].peer.call_roll(town.now).unwrap();
-    town.run(7.0);
-    let recovery = Recovery::sign(
-        &town.world,
-        &owner(),
-        town.houses[0].peer.roll().unwrap(),
-        Date(town.now.0),
-    );
-    town.houses[0].peer.enact(town.now, &OwnerCommand::Recovery(recovery)).unwrap();
-    town.run(15.0);
-}
+use crate::town::Town;
 
 #[test]
 fn a_client_whose_events_all_stand_reads_on_through_a_recovery_as_does_one_with_an_old_link() {
@@ -29,7 +11,7 @@ fn a_client_whose_events_all_stand_reads_on_through_a_recovery_as_does_one_with_
     let (whole, of_ore) = (town.join(old.clone()), town.join_for_ore(old.start));
     town.chatter(3.0, 10);
     town.run(2.0);
-    recover(&mut town);
+    town.recover();
     let late = town.join(old);
     town.chatter(3.0, 10);
     town.run(5.0);
@@ -50,7 +32,7 @@ fn a_client_whose_events_were_given_up_gets_no_more_even_if_the_gateway_hides_th
     town.chatter(3.0, 10);
     town.run(1.0);
     let place = town.players[0].client.status().place;
-    recover(&mut town);
+    town.recover();
     town.chatter(6.0, 10);
     assert_eq!(players.map(|it| town.players[it].ended), [Some(Ended::GivenUp(Position(30))); 2]);
 

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::change::Line;
+use murmuration_chain::block::Block;
+use murmuration_chain::change::{Line, Recovery};
 use murmuration_chain::memo::Shared;
+use murmuration_chain::recovery::OwnerCommand;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
 use murmuration_client::gateway::{self, BLOCKS_READ, Found, Member, Want};
@@ -36,6 +39,8 @@ pub struct House {
     pub lie: Option<Lie>,
     pub is_down: bool,
     pub censors: bool,
+    /// It drops about one in so many of its clients' events, unless this is 0.
+    pub drops_one_in: usize,
     pub is_hub: bool,
     /// The members reach it by this.
     pub id: PeerId,
@@ -48,6 +53,7 @@ pub struct Player {
     pub snapshot: Option<(Bookmark, Bytes)>,
     pub answers: BTreeMap<Ticket, Option<Result<murmuration_client::Receipt, Refused>>>,
     pub reads: bool,
+    pub is_asleep: bool,
     pub ended: Option<Ended>,
 }
 
@@ -67,6 +73,7 @@ pub struct Town {
     /// The house that clients reach with no delay.
     pub near: Option<usize>,
     shared: Shared,
+    rng: rng::Rng,
     /// By the gateway's number for each: the player, its own number, and the house.
     connections: BTreeMap<ConnectionId, (usize, ConnectionId, usize)>,
     datagrams: Vec<(PeerId, PeerId, Bytes)>,
@@ -93,6 +100,10 @@ fn socket(house: usize) -> SocketAddr {
     ([127, 0, 0, 1], 1 + house as u16).into()
 }
 
+pub fn blocks(log: &[Record]) -> impl Iterator<Item = &Arc<Block>> {
+    log.iter().filter_map(|it| if let Record::Block(it) = it { Some(it) } else { None })
+}
+
 impl Player {
     pub fn events(&self) -> Vec<Event> {
         let event = |it: &Item| {
@@ -109,10 +120,7 @@ impl Player {
 
 impl House {
     fn find(&self, want: Want) -> Found {
-        let mut blocks = self
-            .log
-            .iter()
-            .filter_map(|it| if let Record::Block(it) = it { Some(it) } else { None });
+        let mut blocks = blocks(&self.log);
         let found = match want {
             Want::Blocks(from) => (from > self.oldest).then(|| {
                 let wanted =
@@ -166,6 +174,7 @@ impl Town {
             noise: None,
             near: None,
             shared: Shared::unshared(Scheme::Insecure),
+            rng: rng::Rng::with_seed(1),
             connections: BTreeMap::new(),
             datagrams: Vec::new(),
             flights: VecDeque::new(),
@@ -189,7 +198,46 @@ impl Town {
     }
 
     fn add_member_with(&mut self, log: Vec<Record>) {
-        let index = self.houses.len();
+        self.houses.push(self.house(self.houses.len(), log, true));
+        self.run(0.5);
+    }
+
+    /// Starts the first house again from this log, as with `--trust-folder`.
+    pub fn restore(&mut self, mut log: Vec<Record>) {
+        log.push(Record::copied(false));
+        for &(player, own, house) in self.connections.values() {
+            if house == 0 {
+                self.players[player].client.handle_closed(self.now, own);
+            }
+        }
+        self.houses[0] = self.house(0, log, false);
+        let House { peer, log, events, .. } = &mut self.houses[0];
+        peer.note_trust();
+        events.extend(blocks(log).flat_map(|it| it.events()).cloned());
+        self.run_until(|it| it.houses[0].peer.status(it.now).phase == Phase::Live);
+    }
+
+    /// Has the first house go on alone.
+    pub fn recover(&mut self) {
+        self.houses.iter_mut().enumerate().for_each(|(index, it)| it.is_down = index > 0);
+        self.run(8.0);
+        self.houses[0].peer.call_roll(self.now).unwrap();
+        self.run(7.0);
+        let roll = self.houses[0].peer.roll().unwrap();
+        let recovery = Recovery::sign(&self.world, &owner(), roll, Date(self.now.0));
+        self.houses[0].peer.enact(self.now, &OwnerCommand::Recovery(recovery)).unwrap();
+        self.run(15.0);
+    }
+
+    pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
+        let end = self.now + Duration::from_secs(60);
+        while !holds(self) {
+            assert!(self.now < end, "a minute has passed");
+            self.run(0.05);
+        }
+    }
+
+    fn house(&self, index: usize, log: Vec<Record>, never_ran: bool) -> House {
         let founder = Contact { id: identity(0).id(), addr: socket(0), relay: None };
         let config = core::Config {
             world: self.world.clone(),
@@ -198,12 +246,13 @@ impl Town {
             relay: None,
             roots: Roots { contacts: vec![founder], ..Roots::default() },
             found: index == 0,
-            never_ran: true,
+            never_ran,
         };
         let seed = [index as u8; 32];
-        self.houses.push(House {
-            peer: Peer::simulated(config, self.shared.clone(), log.clone(), seed, self.now)
-                .unwrap(),
+        let last = log.iter().rposition(|it| matches!(it, Record::Checkpoint(_)));
+        let segment = log[last.unwrap_or_default()..].to_vec();
+        House {
+            peer: Peer::simulated(config, self.shared.clone(), segment, seed, self.now).unwrap(),
             gateway: Gateway::new(&self.world, pass(), seed, self.now),
             log,
             events: Vec::new(),
@@ -213,11 +262,11 @@ impl Town {
             lie: None,
             is_down: false,
             censors: false,
+            drops_one_in: 0,
             is_hub: false,
             id: identity(index).id(),
             appended: 0,
-        });
-        self.run(0.5);
+        }
     }
 
     /// A link that names only this house.
@@ -251,6 +300,7 @@ impl Town {
             snapshot: None,
             answers: BTreeMap::new(),
             reads: true,
+            is_asleep: false,
             ended: None,
         });
         self.players.len() - 1
@@ -386,7 +436,10 @@ impl Town {
                 gateway::Output::Close(id) => Some(Flight::Down(id, None)),
                 gateway::Output::Carry(id, event) => {
                     let key = event.terms.key;
+                    let is_dropped =
+                        house.drops_one_in > 0 && self.rng.usize(..house.drops_one_in) == 0;
                     if !house.censors
+                        && !is_dropped
                         && let Err(why) = house.peer.carry(now, *event)
                     {
                         house.gateway.handle_not_carried(id, key, why);
@@ -406,6 +459,9 @@ impl Town {
 
     fn run_player(&mut self, index: usize) {
         let (now, player) = (self.now, &mut self.players[index]);
+        if player.is_asleep {
+            return;
+        }
         while player.client.poll_timeout().is_some_and(|it| it <= now) {
             player.client.handle_timeout(now);
         }

@@ -1,0 +1,116 @@
+//! What a client knows of its idempotency keys, which is more than the ledger does once that has forgotten some.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use murmuration_chain::client_event::Key;
+use murmuration_chain::clients::{Clients, ROOM};
+use murmuration_chain::types::{PeerId, Position, Round};
+
+use super::Receipt;
+use super::trust::Trust;
+
+/// The world honours a key for this long.
+const LIFE_MS: u64 = 10 * 60 * 1000;
+
+/// Whether a key has made an event.
+pub(super) enum Verdict {
+    /// With this receipt, and this fingerprint of its contents.
+    Delivered(Receipt, [u8; 4]),
+    Undelivered,
+    /// The world alone can tell. It has to remember all since this round, if there is one.
+    Open(Option<Round>),
+    /// Nobody can tell any more.
+    Forgotten,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Use {
+    /// No event of this client's calls is earlier. A key of another run's calls has none.
+    since: Option<Round>,
+    event: Option<(Receipt, [u8; 4])>,
+}
+
+pub(super) struct Keys {
+    client: PeerId,
+    life_rounds: u64,
+    recent: BTreeMap<u64, Use>,
+    /// Those, oldest first.
+    order: VecDeque<u64>,
+    /// All that it has used before those. To forget one would let its retry make a second event.
+    spent: BTreeSet<u64>,
+    /// For a client of topics: what a checkpoint remembers. It has been shown its own events since then.
+    pub at_checkpoint: Option<Clients>,
+}
+
+impl Keys {
+    pub fn new(client: PeerId, round_ms: u32) -> Self {
+        let (recent, order, spent, at_checkpoint) = Default::default();
+        let life_rounds = LIFE_MS / u64::from(round_ms.max(1));
+        Self { client, life_rounds, recent, order, spent, at_checkpoint }
+    }
+
+    fn entry(&mut self, key: u64) -> &mut Use {
+        if !self.recent.contains_key(&key) {
+            self.order.push_back(key);
+        }
+        for old in self.order.drain(..self.order.len().saturating_sub(ROOM)) {
+            self.spent.extend(self.recent.remove(&old).and_then(|it| it.since).map(|_| old));
+        }
+        self.recent.entry(key).or_default()
+    }
+
+    /// Notes that a call with this key may count from a round on. Returns whether it is the only such call.
+    pub fn note_call(&mut self, key: Key, from: Round) -> bool {
+        let Key::Chosen(key) = key else { return true };
+        let since = &mut self.entry(key).since;
+        since.replace(since.map_or(from, |it| it.min(from))).is_none()
+    }
+
+    /// Takes back the only call with this key, since that has made no event and never will.
+    pub fn forget_call(&mut self, key: Key) {
+        self.recent.entry(key.number()).and_modify(|it| it.since = None);
+    }
+
+    pub fn note_event(&mut self, key: u64, receipt: Receipt, fingerprint: [u8; 4]) {
+        self.entry(key).event = Some((receipt, fingerprint));
+    }
+
+    /// The events after this position may have been given up.
+    pub fn go_back(&mut self, stands: Position) {
+        for it in self.recent.values_mut() {
+            it.event.take_if(|it| it.0.position > stands);
+        }
+        self.at_checkpoint = None;
+    }
+
+    /// Judges a key at the end of round `head`, by the `table` of that round's ledger if there is one.
+    pub fn judge(&self, key: Key, head: Round, table: Option<&Clients>, trust: &Trust) -> Verdict {
+        let Key::Chosen(number) = key else { return Verdict::Undelivered };
+        let Use { since, event } = self.recent.get(&number).copied().unwrap_or_default();
+        let (is_spent, any_table) =
+            (self.spent.contains(&number), table.or(self.at_checkpoint.as_ref()));
+        let listed = any_table.and_then(|it| it.receipt(self.client, key)).map(|(it, contents)| {
+            let place = trust.place(it.position, None);
+            (Receipt { id: it.id, position: it.position, place }, contents)
+        });
+        // Another run's key may be used again once the world has forgotten it.
+        let binds = |it: &Receipt| match table {
+            _ if since.is_some() || is_spent => true,
+            Some(_) if listed.is_some() => true,
+            _ => Round(it.id.timestamp.0 >> 8) + self.life_rounds >= head,
+        };
+        let latest = listed.into_iter().chain(event).max_by_key(|it| it.0.position);
+        match (latest, any_table) {
+            (Some((receipt, contents)), _) if binds(&receipt) => {
+                Verdict::Delivered(receipt, contents)
+            }
+            _ if is_spent => Verdict::Forgotten,
+            (Some(_), _) if table.is_none() => Verdict::Open(since),
+            (_, None) => Verdict::Open(since),
+            (_, Some(it)) if since.is_none_or(|from| it.remembers(key, from)) => {
+                Verdict::Undelivered
+            }
+            (_, Some(_)) => Verdict::Forgotten,
+        }
+    }
+}

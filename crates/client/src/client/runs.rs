@@ -1,0 +1,93 @@
+//! Keeping a client in one run of events, through the owner's recoveries and restored backups.
+//!
+//! A recovery is announced, but a restored backup is not, and the new run's first rounds can pass as the old one's.
+//! So after a recovery, and at any gateway that may have started from a backup, the client reads from a checkpoint
+//! again until its [cursor](super::cursor) has met its anchor. It then goes on, or else says what was given up.
+
+use std::time::Duration;
+
+use murmuration_chain::histories::Lineage;
+use murmuration_chain::params::QUIET_BATCH;
+use murmuration_chain::types::{Position, Round};
+
+use super::reader::{self, Trouble};
+use super::{Client, Ended, Fault, Start};
+use crate::ConnectionId;
+
+/// A running gateway hears of a recovery or a handover well within this. A page's `join` waits a little longer.
+const TIME_TO_HEAR: Duration = Duration::from_secs(8);
+
+impl Client {
+    fn prove_again(&mut self) {
+        self.hands.cursor.doubt(&self.hands.trust);
+        self.reader.rewind();
+        self.hands.trust.renew();
+    }
+
+    /// This gateway serves the client from now on.
+    pub(super) fn review_run(&mut self, id: ConnectionId) {
+        let server = self.connections.get(id).expect("the caller has found it");
+        if !std::mem::replace(&mut server.is_of_same_run, true) {
+            self.prove_again();
+        }
+    }
+
+    /// Allows for the recoveries that it has heard of since the last call.
+    pub(super) fn review_history(&mut self) -> Result<(), Trouble> {
+        let (histories, (history, round)) = (self.hands.trust.histories.clone(), self.reached);
+        if let Lineage::Until(branch) = histories.lineage(history) {
+            self.reached = (histories.latest(), round.min(branch.round));
+            self.hands.outbox.go_back(branch.position);
+            self.prove_again();
+            if self.hands.trust.trustees.is_some() {
+                self.hands.trust.pin_last_recovery();
+            }
+            if round > branch.round && self.cursor().is_some_and(|it| it.heeds_time) {
+                return Err(Ended::GivenUp(branch.position).into());
+            }
+        }
+        Ok(self.cursor().map_or(Ok(()), |it| it.survives(&histories))?)
+    }
+
+    /// Deals with a gateway that does not know the history of the client's place, or its trustees. Returns whether
+    /// the reader may go on.
+    pub(super) fn review_bearings(&mut self, is_last_hope: bool) -> Result<bool, Trouble> {
+        let trust = &self.hands.trust;
+        let is_unknown = self.cursor().is_some_and(|it| it.is_of_unknown_history(&trust.histories));
+        let is_astray = trust.is_astray && self.reader.needs().is_waiting;
+        if !trust.knows_its_history() || (is_unknown && !is_last_hope) {
+            return Err(Fault::Lacks.into());
+        } else if !(is_last_hope && (is_unknown || is_astray)) {
+            return Ok(true);
+        } else if is_astray && self.hands.trust.pin_last_recovery() {
+            return Ok(false);
+        }
+        let claim = self.connections.server().and_then(|it| it.head).unwrap_or_default();
+        let (since, first_claim) = *self.unknown_since.get_or_insert((self.now, claim));
+        // A client that has been served outwaits a gateway that is only cut off.
+        let may_be_cut_off = self.reached.1 > Round(0) && claim <= first_claim + QUIET_BATCH;
+        if self.now.since(since) > TIME_TO_HEAR && !may_be_cut_off {
+            return Err(Ended::UnknownHistory.into());
+        }
+        Ok(!is_unknown)
+    }
+
+    /// The cursor has had events or a time after this position that do not stand.
+    pub(super) fn on_given_up(&mut self, stands: Position) {
+        self.hands.outbox.go_back(stands);
+        match self.hands.inbox.cut {
+            // The game has not had those yet. Its own place is judged when it gets to the cut.
+            Some(_) => self.read_from(Start::Recent),
+            None => self.end(Ended::GivenUp(stands)),
+        }
+    }
+
+    /// Has a client of topics take the whole stream, or go back to its topics. Each connection is for one or the other.
+    pub(super) fn set_comparing(&mut self, is_comparing: bool) {
+        let topics = self.topics.clone().filter(|_| !is_comparing);
+        self.reader = reader::new(topics, Start::After(self.hands.cursor.place), &self.shared);
+        self.is_comparing = is_comparing;
+        self.hands.cursor.disown();
+        self.connections.close_all();
+    }
+}

@@ -1,0 +1,155 @@
+//! A call makes at most one event, after the earlier calls' events, and a refusal is true.
+
+use std::collections::BTreeMap;
+
+use murmuration_chain::clients::ROOM;
+use murmuration_chain::topics::Topics;
+use murmuration_chain::types::rng::Rng;
+use murmuration_chain::types::*;
+use murmuration_client::{Config, Pass, Start};
+
+use crate::town::{Player, Town, identity, ore};
+
+fn visit(town: &mut Town, has_topics: bool) -> usize {
+    let topics = Topics::new(ore()).ok().filter(|_| has_topics);
+    let player = town.join(Config { identity: identity(7), topics, ..town.config(Start::Recent) });
+    town.run_until(|it| it.players[player].client.status().phase == Phase::Live);
+    player
+}
+
+/// An event whose text is also its key, if it has one.
+fn publish(town: &mut Town, player: usize, text: &str, has_key: bool) -> Ticket {
+    let post = Post { topic: ore(), payload: text.to_owned().into() };
+    town.players[player].client.publish(town.now, post, has_key.then_some(text.as_bytes())).unwrap()
+}
+
+fn copies_of(town: &Town, text: &str) -> Vec<Position> {
+    town.houses[0].events.iter().filter(|it| it.payload == text).map(|it| it.position).collect()
+}
+
+/// Returns how many events it has compared for their order.
+fn call_at_random(seed: u64) -> usize {
+    let (mut town, mut rng) = (Town::of(2), Rng::with_seed(seed));
+    let mut player = visit(&mut town, seed % 2 == 1);
+    let (mut calls, mut keys) = (Vec::new(), Vec::<String>::new());
+    for number in 0..300 {
+        match rng.usize(..100) {
+            0 => {
+                town.players[player].is_asleep = true;
+                player = visit(&mut town, seed % 2 == 1);
+            }
+            1 => {
+                town.houses.iter_mut().for_each(|it| it.is_down = true);
+                town.run([2.0, 29.0][rng.usize(..2)]);
+                town.houses.iter_mut().for_each(|it| it.is_down = false);
+            }
+            2..6 => town.houses.iter_mut().for_each(|it| it.drops_one_in = rng.usize(..8)),
+            6..16 => town.run([0.05, 0.4, 4.0][rng.usize(..3)]),
+            _ => {}
+        }
+        let old = rng.choice(&keys[keys.len().saturating_sub([3, 300][number % 2])..]).cloned();
+        let old = old.filter(|_| rng.usize(..4) == 0);
+        let (is_retry, text) = (old.is_some(), old.unwrap_or(number.to_string()));
+        let has_key = is_retry || rng.bool();
+        keys.extend((has_key && !is_retry).then(|| text.clone()));
+        calls.push((player, publish(&mut town, player, &text, has_key), text));
+    }
+    town.houses.iter_mut().for_each(|it| it.drops_one_in = 0);
+    town.run(45.0);
+
+    let (mut last, mut accepted) = (BTreeMap::new(), 0);
+    for (index, (player, ticket, text)) in calls.iter().enumerate() {
+        let (copies, case) = (copies_of(&town, text), format!("seed {seed}, call {index}"));
+        let is_alike = |it: &(usize, Ticket, String)| it.2 == *text;
+        let is_retried = calls[index + 1..].iter().any(is_alike);
+        assert!(copies.len() <= 1, "{case} is doubled");
+        let Player { answers, is_asleep, .. } = &town.players[*player];
+        assert!(*is_asleep || answers.contains_key(ticket), "{case} has no answer");
+        match answers.get(ticket).copied().flatten() {
+            Some(Ok(receipt)) => assert_eq!(copies, [receipt.position], "{case}"),
+            Some(Err(_)) => assert!(copies.is_empty() || is_retried, "{case} was refused"),
+            None => {}
+        }
+        if let ([position], false) =
+            (&copies[..], is_retried || calls[..index].iter().any(is_alike))
+        {
+            assert!(last.insert(player, *position) < Some(*position), "{case} has overtaken");
+            accepted += 1;
+        }
+    }
+    accepted
+}
+
+#[test]
+fn new_events_keep_their_order_and_no_refused_one_is_delivered_whatever_is_retried_or_dropped() {
+    assert!((0..40).map(call_at_random).sum::<usize>() > 2000);
+}
+
+#[test]
+fn a_retry_gets_the_first_calls_receipt() {
+    for has_topics in [false, true] {
+        let mut town = Town::of(1);
+        let player = visit(&mut town, has_topics);
+        let [first, retry] = [(); 2].map(|()| {
+            let ticket = publish(&mut town, player, "pay", true);
+            town.run(2.0);
+            town.players[player].answers.get(&ticket).copied().flatten()
+        });
+        assert!(first == retry && first.unwrap().unwrap().place.checksum.is_some(), "{retry:?}");
+    }
+}
+
+#[test]
+fn a_retry_makes_no_second_event_after_more_keys_than_the_world_remembers() {
+    let mut town = Town::of(1);
+    (town.houses[0].budget, town.near) = (1 << 30, Some(0));
+    let player = visit(&mut town, true);
+    let since = town.players[player].client.status().round;
+    publish(&mut town, player, "pay", true);
+    for batch in 0..(ROOM + ROOM / 8) / 1024 {
+        let calls = (0..1024).map(|it| publish(&mut town, player, &format!("{batch}.{it}"), true));
+        let last = calls.max().unwrap();
+        town.run_until(|it| it.players[player].answers.contains_key(&last));
+    }
+    assert_eq!(town.houses[0].events.len(), 1 + ROOM + ROOM / 8);
+    publish(&mut town, player, "pay", true);
+    for has_topics in [false, true] {
+        let later = visit(&mut town, has_topics);
+        town.players[later].client.recall_key(b"pay", since);
+        publish(&mut town, later, "pay", true);
+    }
+    town.run(31.0);
+    assert_eq!(copies_of(&town, "pay"), [Position(1)]);
+    assert!(town.players.iter().all(|it| it.answers.values().next_back() == Some(&None)));
+}
+
+#[test]
+fn a_young_call_outlasts_an_old_one_and_is_delivered_after_it() {
+    let mut town = Town::of(1);
+    let player = visit(&mut town, false);
+    town.houses[0].is_down = true;
+    let old = publish(&mut town, player, "old", false);
+    town.run(29.0);
+    let young = publish(&mut town, player, "young", true);
+    town.run(4.0);
+    assert_eq!(town.players[player].answers, [(old, None)].into());
+    town.houses[0].is_down = false;
+    town.run(20.0);
+    let receipt = town.players[player].answers[&young].unwrap().unwrap();
+    assert!(copies_of(&town, "old").iter().all(|&it| it < receipt.position));
+}
+
+#[test]
+fn a_client_that_has_ended_or_is_full_refuses_no_call_that_may_be_a_retry() {
+    let mut town = Town::of(1);
+    let (full, mut stranger) = (visit(&mut town, false), town.config(Start::Recent));
+    stranger.link.pass = Pass::of(&[2; 32]);
+    let ended = town.join(stranger);
+    town.run(2.0);
+    for player in [full, ended] {
+        while town.players[player].client.publish(town.now, vec![0; 16_000].into(), None).is_ok() {}
+        let ticket = publish(&mut town, player, "pay", true);
+        town.run(0.01);
+        assert_eq!(town.players[player].answers[&ticket], None);
+    }
+}
