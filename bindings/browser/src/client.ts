@@ -2,8 +2,9 @@
 
 import { dial, type Pipe, type Transports } from "./dial.js";
 import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
-import { claim, type KeyOptions, random, Shelf } from "./storage.js";
+import { claim, type KeyOptions, random, Shelf, toBytes, toText } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";
+import { UsedKeys } from "./used-keys.js";
 import { encoder, instantiate, type Obey, type Span, type Wasm } from "./wasm.js";
 
 export interface ClientOptions extends KeyOptions {
@@ -17,7 +18,9 @@ export interface ClientOptions extends KeyOptions {
   /** The owner's certificate for `playerId()`, if the world asks for one. */
   certificate?: string;
   transports?: Transports;
-  /** How long `join` may go without any gateway. 10 s by default. */
+  /** The reader acts on `time` items, so the client ends with `given_up` if the world takes one back. A session sets this. */
+  heedTime?: boolean;
+  /** How long `join` may go without getting any further. 10 s by default. */
   timeoutMs?: number;
 }
 
@@ -44,6 +47,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   readonly stopped: Promise<Stopped>;
   readonly #wasm: Wasm;
   readonly #shelf: Shelf;
+  readonly #usedKeys: UsedKeys;
   readonly #options: ClientOptions;
   readonly #givenLink: string;
   readonly #outboxName: string;
@@ -57,6 +61,10 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #items: Item[] = [];
   #reader?: "stream" | "game";
   #isOnlyTab = false;
+  #unlock?: (value?: unknown) => void;
+  /** The game's outbox as this client last read or wrote it, and a later one that the storage had no room for. */
+  #storedOutbox = "";
+  #unstoredOutbox?: string;
   #ended?: Stopped;
   #tellStopped!: (why: Stopped) => void;
 
@@ -74,25 +82,27 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
 
   /** Joins with a link, a URL that contains one, or a ticket. It resolves once the client is up to date. */
   static async join(link: string, options: ClientOptions = {}): Promise<Client> {
-    const client = new Client(await instantiate(), link, options);
-    client.#isOnlyTab = await claim(client.#outboxName, client.stopped);
-    for (let served = performance.now(); ; await client.#nextTurn()) {
-      if (client.#ended) throw client.#ended;
-      const { state, gateway, reason } = client.status();
-      if (state === "live" || state === "holding") return client;
-      if (gateway) served = performance.now();
-      if (performance.now() - served > (options.timeoutMs ?? 10_000)) client.#end(new Stopped(reason, "no_answer"));
+    const shelf = new Shelf(options);
+    const [wasm, key] = await Promise.all([instantiate(), shelf.key(options.key)]);
+    const client = new Client(wasm, shelf, key, link, options);
+    try {
+      client.#isOnlyTab = await claim(client.#outboxName, new Promise((resolve) => (client.#unlock = resolve)));
+      await client.#catchUp();
+      return client;
+    } catch (error) {
+      client.close();
+      throw error;
     }
   }
 
-  private constructor(wasm: Wasm, given: string, options: ClientOptions) {
-    [this.#wasm, this.#shelf, this.#options, this.#givenLink] = [wasm, new Shelf(options), options, given];
+  private constructor(wasm: Wasm, shelf: Shelf, key: Uint8Array, given: string, options: ClientOptions) {
+    [this.#wasm, this.#shelf, this.#usedKeys, this.#options, this.#givenLink] = [wasm, shelf, new UsedKeys(shelf), options, given];
     this.stopped = new Promise((resolve) => (this.#tellStopped = resolve));
     // The last visit's link names later trustees and more gateways.
-    const [last, renewed] = JSON.parse(this.#shelf.get("link") ?? "[]");
-    const { certificate, topics, start = "snapshot" } = options;
-    const join = { link: last === given ? renewed : given, certificate, topics, start: String(start) };
-    const [id, world] = wasm({ join }, Uint8Array.of(...this.#shelf.key, ...random())).ok;
+    const [last, renewed] = JSON.parse(this.#shelf.get("link") || "[]");
+    const { certificate, topics, start = "snapshot", heedTime } = options;
+    const join = { link: last === given ? renewed : given, certificate, topics, start: String(start), heed_time: Boolean(heedTime) };
+    const [id, world] = wasm({ join }, Uint8Array.of(...key, ...random())).ok;
     [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
     this.#bell.port1.onmessage = () => this.#turn();
     this.#wake();
@@ -103,10 +113,12 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
    * and rejects with `Refused` if it never will be, or after 30 s with `Unknown`.
    */
   async publish(payload: string | Uint8Array, { topic, key }: PublishOptions = {}): Promise<Receipt> {
-    if (this.#ended) throw this.#ended;
+    // A call with a key may be the retry of an event that is delivered.
+    if (this.#ended) throw key == null ? this.#ended : new Unknown("unknown", this.#ended.message);
     const bytes = typeof payload === "string" ? encoder.encode(payload) : payload;
     if (!(bytes instanceof Uint8Array)) throw new TypeError("a payload is a string or a Uint8Array");
-    const ticket = this.#wasm({ publish: [topic, key] }, bytes).ok;
+    const since = key == null ? null : this.#usedKeys.note(...(this.#wasm({ key_use: key }).ok as [string, number]));
+    const ticket = this.#wasm({ publish: [topic, key, since] }, bytes).ok;
     this.#wake();
     return new Promise((resolve, reject) => this.#calls.set(ticket, { resolve, reject }));
   }
@@ -114,6 +126,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   /** The client's one stream, to be read at any pace. A later loop goes on where the last has stopped. */
   async *[Symbol.asyncIterator](): AsyncGenerator<Item, void> {
     if ((this.#reader ??= "stream") !== "stream") throw new Refused("bad_request", "a session reads this client's stream");
+    this.#unlock?.();
     while (this.#ended?.cause !== "shut_down") {
       if (this.#items.length === 0) this.#items = this.#read();
       if (this.#items.length > 0) yield this.#items.shift()!;
@@ -152,7 +165,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   }
 
   #game(verb: string, request: unknown, obey: Obey): unknown {
-    if (verb === "close") return null;
+    if (verb === "close") return this.#ended ?? this.#storeOutbox();
     if (this.#ended) throw this.#ended;
     if (verb === "open") {
       const { topics, start = "snapshot" } = this.#options;
@@ -162,13 +175,51 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
       }
       if (!this.#isOnlyTab) throw new Refused("directory_in_use", "this player is in this world in another tab; close that first");
-      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...(this.#shelf.getBytes(this.#outboxName) ?? [])]));
+      this.#storedOutbox = this.#shelf.get(this.#outboxName);
+      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...toBytes(this.#storedOutbox)]));
       this.#reader = "game";
       return ok;
     }
-    const answer = this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
+    const ask = (request: unknown): any => this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
+    const addsToOutbox = ["play", "commit"].some((it) => Object.hasOwn(Object(request), it));
+    if (addsToOutbox) this.#mergeOutbox();
+    const answer = ask(request);
+    if (addsToOutbox && !this.#storeOutbox()) {
+      ask("retract");
+      this.#unstoredOutbox = undefined;
+      throw new Refused("disk", "the storage has no room for this move; wait for earlier ones to settle, or free some");
+    }
     if (typeof request === "object" || answer.news?.length > 0) queueMicrotask(() => this.#turn());
     return answer;
+  }
+
+  /** Takes in what another page of this player has stored, so that the next write keeps its moves. */
+  #mergeOutbox(): void {
+    const text = this.#shelf.get(this.#outboxName);
+    if (text && text !== this.#storedOutbox) this.#wasm("merge_outbox", toBytes(text));
+    this.#storedOutbox = text;
+  }
+
+  /** Returns whether the storage has all of the game's outbox. */
+  #storeOutbox(): boolean {
+    if (this.#reader !== "game") return true;
+    this.#mergeOutbox();
+    const { ok: span, bytes } = this.#wasm("take_outbox");
+    if (span) this.#unstoredOutbox = toText(bytes(span));
+    if (this.#unstoredOutbox === undefined) return true;
+    if (!this.#shelf.set(this.#outboxName, this.#unstoredOutbox)) return false;
+    [this.#storedOutbox, this.#unstoredOutbox] = [this.#unstoredOutbox, undefined];
+    return true;
+  }
+
+  async #catchUp(): Promise<void> {
+    for (let [best, since] = [0, performance.now()]; ; await this.#nextTurn()) {
+      if (this.#ended) throw this.#ended;
+      const [{ state, reason }, headway] = [this.status(), this.#wasm("headway").ok];
+      if (state === "live" || state === "holding") return;
+      if (headway > best) [best, since] = [headway, performance.now()];
+      if (performance.now() - since > (this.#options.timeoutMs ?? 10_000)) this.#end(new Stopped(reason, "no_answer"));
+    }
   }
 
   #nextTurn(): Promise<void> {
@@ -186,7 +237,8 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     clearTimeout(this.#timer);
     try {
       const { ok, bytes } = this.#wasm({ turn: Date.now() });
-      if (ok.outbox) this.#shelf.setBytes(this.#outboxName, bytes(ok.outbox));
+      // Each move was stored within its call, so nothing is lost if this fails.
+      this.#storeOutbox();
       if (ok.wait_ms === 0) this.#wake();
       else if (ok.wait_ms) this.#timer = setTimeout(() => this.#turn(), Math.ceil(ok.wait_ms));
       for (const [kind, id, value] of ok.outputs) this.#carryOut(kind, id, kind === "send" ? bytes(value) : value);
@@ -205,6 +257,8 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     if (kind === "failed") this.#calls.get(id)?.reject(errorOf(value));
     if (kind === "accepted" || kind === "failed") this.#calls.delete(id);
     if (kind === "state" && value === "live") this.#shelf.set("link", JSON.stringify([this.#givenLink, this.link()]));
+    // The stored link may name trustees that a restored world never had. The page is told once.
+    if (kind === "ended" && value.error === "unknown_history") this.#shelf.set("link", "");
     if (kind === "ended") this.#end(new Stopped(value.message, value.error));
   }
 
@@ -221,6 +275,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     this.#tellStopped((this.#ended = why));
     clearTimeout(this.#timer);
     this.#bell.port1.close();
+    this.#unlock?.();
     for (const pipe of this.#pipes.values()) pipe.close();
     for (const call of this.#calls.values()) call.reject(new Unknown("unknown", why.message));
     for (const waiter of this.#waiters.splice(0)) waiter();

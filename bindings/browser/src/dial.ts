@@ -1,6 +1,7 @@
 /** A reliable stream of bytes to a gateway: by WebTransport, or else by WebSocket. */
 
 import type { Bytes } from "./wasm.js";
+import { byWebTransport, mayDial } from "./web-transport.js";
 
 /** A network that blocks UDP says nothing, so a WebSocket is tried too after this long. */
 const HEAD_START_MS = 300;
@@ -21,25 +22,7 @@ export interface Pipe {
 }
 
 /** Is given the bytes that come, and then nothing once the pipe has ended. */
-type Receive = (bytes?: Uint8Array) => void;
-
-function byWebTransport(url: string, hashes: number[][], receive: Receive): Pipe {
-  const serverCertificateHashes = hashes.map((it) => ({ algorithm: "sha-256", value: new Uint8Array(it) }));
-  const transport = new WebTransport(url, { serverCertificateHashes });
-  let writer: WritableStreamDefaultWriter | undefined;
-  const read = async (): Promise<void> => {
-    await transport.ready;
-    const { value: stream } = await transport.incomingBidirectionalStreams.getReader().read();
-    const reader = stream.readable.getReader();
-    writer = stream.writable.getWriter();
-    for (let next; !(next = await reader.read()).done; ) receive(next.value);
-  };
-  transport.closed.catch(() => {});
-  read()
-    .catch(() => {})
-    .then(() => receive());
-  return { send: (bytes) => void writer?.write(bytes).catch(() => {}), close: () => transport.close() };
-}
+export type Receive = (bytes?: Uint8Array) => void;
 
 function byWebSocket(url: string, receive: Receive): Pipe {
   const socket = new WebSocket(url);
@@ -52,7 +35,7 @@ function byWebSocket(url: string, receive: Receive): Pipe {
 /** The gateway speaks first, and the way by which it is heard first is kept. */
 export function dial({ webTransport, webSocket, hashes }: Target, ways: Transports, receive: Receive): Pipe {
   const untried: ((receive: Receive) => Pipe)[] = [];
-  if (webTransport && ways !== "websocket") untried.push((it) => byWebTransport(webTransport, hashes, it));
+  if (webTransport && ways !== "websocket" && mayDial(webTransport)) untried.push((it) => byWebTransport(webTransport, hashes, it));
   if (!webTransport || ways !== "encrypted") untried.push((it) => byWebSocket(webSocket, it));
   const open = new Set<Pipe>();
   const keepOnly = (kept?: Pipe): void => {

@@ -1,6 +1,7 @@
 /** What a client keeps between visits. */
 
 import { Refused } from "./errors.js";
+import { keepKey } from "./key.js";
 import { type Bytes, instantiate } from "./wasm.js";
 
 export interface KeyOptions {
@@ -11,50 +12,72 @@ export interface KeyOptions {
 }
 
 export const random = (): Bytes => crypto.getRandomValues(new Uint8Array(32));
+export const toText = (bytes: Bytes): string => btoa(Array.from(bytes, (it) => String.fromCharCode(it)).join(""));
+export const toBytes = (text: string): Bytes => Uint8Array.from(atob(text), (it) => it.charCodeAt(0));
+
+/** Merely naming it throws in a sandboxed frame. */
+function usualStorage(): Storage | undefined {
+  try {
+    return localStorage;
+  } catch {
+    return undefined;
+  }
+}
 
 export class Shelf {
   readonly #storage: NonNullable<KeyOptions["storage"]>;
-  readonly key: Uint8Array;
 
-  constructor({ storage, key }: KeyOptions) {
-    if (!storage && typeof localStorage === "undefined") throw new Refused("disk", "there is no localStorage here; pass `storage`");
-    this.#storage = storage ?? localStorage;
-    this.key = key ?? this.getBytes("key") ?? this.setBytes("key", random());
-    if (this.key.length !== 32) throw new Refused("bad_request", "a key has 32 bytes");
+  constructor({ storage = usualStorage() }: KeyOptions) {
+    if (!storage) throw new Refused("disk", "there is no localStorage here; pass `storage`");
+    this.#storage = storage;
   }
 
-  get(name: string): string | null {
-    return this.#storage.getItem(`murmuration:${name}`);
+  /** The player's secret key. A new one is on the disk before anybody has it. */
+  async key(given?: Uint8Array): Promise<Uint8Array> {
+    const key = given ?? toBytes(await this.#storedKey());
+    if (key.length !== 32) throw new Refused("bad_request", "a key has 32 bytes");
+    return key;
   }
 
-  set(name: string, text: string): void {
-    this.#storage.setItem(`murmuration:${name}`, text);
+  async #storedKey(): Promise<string> {
+    const choose = (kept?: string): string => this.get("key") || kept || toText(random());
+    const hasCopy = this.#storage === usualStorage() && typeof indexedDB !== "undefined";
+    const key = hasCopy ? await keepKey(choose).catch(() => this.get("key")) : choose();
+    if (key && (key === this.get("key") || this.set("key", key) || hasCopy)) return key;
+    throw new Refused("disk", "the player's new key cannot be stored; free some of this site's storage, or pass `key`");
   }
 
-  getBytes(name: string): Bytes | undefined {
-    const text = this.get(name);
-    return text ? Uint8Array.from(atob(text), (it) => it.charCodeAt(0)) : undefined;
+  get(name: string): string {
+    return this.#storage.getItem(`murmuration:${name}`) ?? "";
   }
 
-  setBytes(name: string, bytes: Bytes): Bytes {
-    this.set(name, btoa(Array.from(bytes, (it) => String.fromCharCode(it)).join("")));
-    return bytes;
+  /** Returns whether the storage had room. */
+  set(name: string, text: string): boolean {
+    try {
+      this.#storage.setItem(`murmuration:${name}`, text);
+      return true;
+    } catch {
+      return false;
+    }
   }
 }
 
 /** The player's public key, for the owner to certify. The key is made if there is none. */
 export async function playerId(options: KeyOptions = {}): Promise<string> {
-  return (await instantiate())("id", new Shelf(options).key).ok;
+  return (await instantiate())("id", await new Shelf(options).key(options.key)).ok;
 }
 
-/** Holds a lock among this origin's tabs until `until`, and says whether it got it. Only pages with TLS have locks. */
+/**
+ * Holds a lock among this origin's tabs until `until`, and says whether no other has it. Only pages with TLS have
+ * locks. A sandboxed frame is denied them, and shares no storage either.
+ */
 export function claim(name: string, until: Promise<unknown>): Promise<boolean> {
-  return new Promise((resolve, reject) => {
+  return new Promise((resolve) => {
     if (!navigator.locks) return resolve(true);
     const hold = async (lock: Lock | null): Promise<void> => {
       resolve(lock !== null);
       await until;
     };
-    navigator.locks.request(`murmuration:${name}`, { ifAvailable: true }, hold).catch(reject);
+    navigator.locks.request(`murmuration:${name}`, { ifAvailable: true }, hold).catch(() => resolve(true));
   });
 }

@@ -25,7 +25,7 @@ export interface Presence extends Placed {
   joined: boolean;
 }
 
-/** The world's time has moved on. It takes no position. */
+/** The world's time has moved on, or has gone back since rounds with no events were given up. It takes no position. */
 export interface Time extends Placed {
   type: "time";
 }

@@ -62,7 +62,7 @@ export async function instantiate(): Promise<Wasm> {
     shell = undefined;
     const [jsonBytes, dataBytes] = new Uint32Array(read(at, 8).slice().buffer);
     const answer = JSON.parse(decoder.decode(read(at + 8, jsonBytes)));
-    if ("error" in answer) throw errorOf(answer);
+    if (Object.hasOwn(answer, "error")) throw errorOf(answer);
     const blobs = read(at + 8 + jsonBytes, dataBytes).slice();
     return { ok: answer.ok, bytes: (span) => blobs.slice(...span) };
   };

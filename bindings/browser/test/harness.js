@@ -41,8 +41,9 @@ export function start(...words) {
   return Promise.race([once(createInterface(child.stdout), "line"), failure]).then(([line]) => ({ child, line }));
 }
 
-export async function daemon(...words) {
-  const data = newFolder();
+export const daemon = (...words) => daemonIn(newFolder(), ...words);
+
+export async function daemonIn(data, ...words) {
   const { child, line } = await start(...words, "--json", "--data", data, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0");
   const run = async (...words) => (await promisify(execFile)(PROGRAM, [...words, "--data", data])).stdout.trim();
   await run("status", "--wait");
@@ -76,23 +77,36 @@ export async function proxy() {
   return front;
 }
 
-/** `tab()` opens a page with storage of its own, in which the package is `m`. */
+/** `tab()` opens a page with storage of its own, in which the package is `m`. `lasting` starts a browser that keeps its storage in a folder. */
 export async function openBrowser() {
   const files = createServer((request, response) => {
     const name = basename(request.url);
     const file = ["../dist/", "./"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
     response.setHeader("content-type", name ? "text/javascript" : "text/html");
+    response.setHeader("access-control-allow-origin", "*");
     response.end(name && file ? readFileSync(file) : "<!doctype html>");
   }).listen(0, "127.0.0.1");
-  const browser = await chromium.launch({
+  const options = {
     executablePath: process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((it) => join(it, "chromium")).find(existsSync),
     args: ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
-  });
+  };
+  const browser = await chromium.launch(options);
   endings.push(() => (files.close(), browser.close()));
   const load = async (page) => {
     await page.goto(`http://127.0.0.1:${files.address().port}/`);
     await page.evaluate(async () => void (globalThis.m = await import("/index.js")));
     return page;
   };
-  return { browser, load, tab: async () => load(await (await browser.newContext()).newPage()) };
+  const lasting = async (folder) => {
+    const context = await chromium.launchPersistentContext(folder, options);
+    endings.push(() => context.close());
+    const kill = async () => {
+      const { processInfo } = await (await context.browser().newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
+      const closed = once(context, "close");
+      process.kill(-processInfo.find((it) => it.type === "browser").id, "SIGKILL");
+      await closed;
+    };
+    return { page: await load(await context.newPage()), kill };
+  };
+  return { browser, load, lasting, tab: async () => load(await (await browser.newContext()).newPage()) };
 }

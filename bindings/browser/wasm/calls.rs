@@ -1,8 +1,11 @@
 //! The calls of `src/client.ts`.
 
+use murmuration_chain::keys;
 use murmuration_chain::topics::{MAX_TOPICS, Topics};
-use murmuration_chain::types::{Certificate, Date, Identity, Position, Post, Time};
-use murmuration_client::{Client, Config, ConnectionId, Link, Start, TlsKey};
+use murmuration_chain::types::{
+    Certificate, Date, Founding, Identity, Position, Post, Round, Time,
+};
+use murmuration_client::{Client, Config, ConnectionId, Link, Output, Start, TlsKey};
 use murmuration_game::shell::{ClientSession, Shell};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -25,14 +28,21 @@ enum Call {
     /// Does what is due, on this date.
     Turn(u64),
     Read,
-    /// The bytes are a payload, with this topic and idempotency key.
-    Publish(Option<String>, Option<String>),
+    /// A name for an idempotency key of this player in this world, and a round before any event of a call made now.
+    KeyUse(String),
+    /// The bytes are a payload, with this topic and idempotency key, and the round of an earlier use of that.
+    Publish(Option<String>, Option<String>, Option<Round>),
     Status,
+    Headway,
     Link,
     /// Opens a game with these versions and topics. The bytes are a seed, and its saved outbox.
     Open(Value),
     /// The bytes are a request of the game layer.
     Game,
+    /// The game's outbox, if that has changed.
+    TakeOutbox,
+    /// The bytes are an outbox that another page has stored.
+    MergeOutbox,
 }
 
 #[derive(Deserialize)]
@@ -41,6 +51,7 @@ struct Join {
     certificate: Option<String>,
     topics: Option<Vec<String>>,
     start: String,
+    heed_time: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +59,7 @@ pub struct Tab(Option<Joined>);
 
 struct Joined {
     client: Client,
+    founding: Founding,
     identity: Identity,
     tls: TlsKey,
     has_topics: bool,
@@ -114,13 +126,12 @@ impl Joined {
         let (tls, has_topics) = (TlsKey::of(&link.pass), topics.is_some());
         let config =
             Config { link, identity: identity.clone(), start, topics: topics.transpose()? };
-        Ok(Self {
-            client: Client::new(config, secret(rest)?.0, now),
-            identity,
-            tls,
-            has_topics,
-            game: None,
-        })
+        let founding = config.link.founding;
+        let mut client = Client::new(config, secret(rest)?.0, now);
+        if join.heed_time {
+            client.heed_time();
+        }
+        Ok(Self { client, founding, identity, tls, has_topics, game: None })
     }
 
     /// Those of its key and of its world.
@@ -147,7 +158,15 @@ impl Joined {
                     .map(|it| report::reading(it, self.has_topics, blobs))
                     .collect());
             }
-            Call::Publish(topic, key) => {
+            Call::KeyUse(key) => {
+                let hash =
+                    keys::hash(self.identity.id(), &[&self.founding.0, key.as_bytes()].concat());
+                return Ok(json!([format!("{hash:016x}"), client.status().round]));
+            }
+            Call::Publish(topic, key, since) => {
+                if let (Some(key), Some(since)) = (&key, since) {
+                    client.recall_key(key.as_bytes(), since);
+                }
                 let post = Post {
                     topic: topic.map(|it| parse("topic", &it)).transpose()?,
                     payload: data.to_vec().into(),
@@ -155,6 +174,12 @@ impl Joined {
                 return Ok(client.publish(now, post, key.as_deref().map(str::as_bytes))?.0.into());
             }
             Call::Status => return Ok(report::status(client.status())),
+            Call::Headway => return Ok(client.headway().into()),
+            Call::TakeOutbox => {
+                let outbox = self.game.as_mut().and_then(|it| it.take_outbox());
+                return Ok(json!(outbox.map(|it| blobs.add(&it))));
+            }
+            Call::MergeOutbox => self.game.iter_mut().for_each(|it| it.merge_outbox(data)),
             Call::Link => return Ok(client.link().to_string().into()),
             Call::Open(opening) => {
                 let (seed, outbox) = secret(data)?;
@@ -166,6 +191,7 @@ impl Joined {
                     outbox,
                     seed,
                 )?;
+                client.heed_time();
                 return Ok(json!(self.game.insert(game).player()));
             }
             Call::Id | Call::Join(_) | Call::Game => return Err(bad_request("no game is open")),
@@ -174,14 +200,17 @@ impl Joined {
     }
 
     fn turn(&mut self, now: Time, today: Date, blobs: &mut Blobs) -> Value {
+        self.game.iter_mut().for_each(|it| it.send(&mut self.client, now));
         self.client.handle_timeout(now);
         let mut outputs = Vec::new();
         while let Some(output) = self.client.poll_output() {
             self.game.iter_mut().for_each(|it| it.on_output(&mut self.client, now, &output));
-            outputs.push(report::output(output, || self.tls.hashes(today), blobs));
+            // A game restarts its client after a recovery.
+            if !matches!(output, Output::Ended(_)) || self.client.poll_timeout().is_none() {
+                outputs.push(report::output(output, || self.tls.hashes(today), blobs));
+            }
         }
-        let outbox = self.game.as_mut().and_then(|it| it.take_outbox()).map(|it| blobs.add(&it));
         let wait_ms = self.client.poll_timeout().map(|it| it.since(now).as_secs_f64() * 1e3);
-        json!({ "outbox": outbox, "outputs": outputs, "wait_ms": wait_ms })
+        json!({ "outputs": outputs, "wait_ms": wait_ms })
     }
 }

@@ -261,7 +261,7 @@ impl Client {
             _ => "this client is looking for a gateway and a checkpoint".into(),
         };
         let (place, time) = self.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
-        let (round, moves) = (self.progress.0, self.connections.moves);
+        let (round, moves) = (self.progress.0.max(self.reached.1), self.connections.moves);
         let last_fault = self.connections.last_fault.clone();
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
     }
@@ -483,8 +483,8 @@ impl Client {
             self.connections.directory.praise(&address);
         }
         let sent = needs.head.max(needs.unproved);
-        if phase == Phase::Live {
-            self.gains = Default::default();
+        if phase == Phase::Live && !needs.is_waiting {
+            (self.gains, self.reached.1) = (Default::default(), needs.head);
         } else if own_claim.is_some_and(|it| sent + WINDOW < it) {
             self.gains.1 = self.gains.1.max(sent);
         }

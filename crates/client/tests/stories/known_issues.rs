@@ -110,3 +110,25 @@ fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine()
     let (_, heads) = cost_of_a_hundredth(1);
     assert!(heads <= 5, "it checks {heads} heads a second");
 }
+
+#[test]
+#[should_panic(expected = "the last call has overtaken the first")]
+fn known_issue_a_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time()
+{
+    let mut town = Town::of(1);
+    let config = town.config(Start::Recent);
+    let tabs = [town.join(config.clone()), town.join(config)];
+    town.run(12.0);
+    let key = Some(&b"key"[..]);
+    for (tab, text, key) in
+        [(0, "first", None), (0, "both", key), (1, "both", key), (0, "last", None)]
+    {
+        town.houses[0].censors = text == "first";
+        town.players[tabs[tab]].client.publish(town.now, text.into(), key).unwrap();
+        town.run(if text == "first" { 0.2 } else { 0.01 });
+    }
+    town.run(10.0);
+    let texts = Vec::from_iter(town.houses[0].events.iter().map(|it| it.payload.clone()));
+    assert_eq!(texts.len(), 3);
+    assert!(texts[2] == "last", "the last call has overtaken the first");
+}

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use murmuration_client::Address;
+use tokio_tungstenite::Connector;
 use wtransport::tls::Sha256Digest;
 use wtransport::{ClientConfig, Endpoint};
 
@@ -45,10 +46,13 @@ pub(super) async fn dial(
             (ways == Transports::Both).then_some(())?;
             tokio::time::sleep(HEAD_START).await;
         }
-        let opened = tokio_tungstenite::connect_async_with_config(
-            address.web_socket(),
+        let url = address.web_socket();
+        let connector = if url.starts_with("wss:") { tls() } else { Connector::Plain };
+        let opened = tokio_tungstenite::connect_async_tls_with_config(
+            url,
             web_socket_limits(),
             true,
+            Some(connector),
         );
         Some(Pipe::of_web_socket(opened.await.ok()?.0))
     };
@@ -64,6 +68,15 @@ pub(super) async fn dial(
         Some(Pipe::of_web_transport((connection, socket), stream))
     };
     tokio::select! { Some(pipe) = by_web_transport => Some(pipe), Some(pipe) = by_web_socket => Some(pipe), else => None }
+}
+
+/// It names its provider, since `rustls` panics at the choice in a program that has built it with two.
+fn tls() -> Connector {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let builder = rustls::ClientConfig::builder_with_provider(super::door::provider());
+    let builder = builder.with_safe_default_protocol_versions().expect("ring has those versions");
+    Connector::Rustls(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
 }
 
 fn socket_for(hashes: [[u8; 32]; 3], is_ipv4: bool) -> Option<Arc<Socket>> {

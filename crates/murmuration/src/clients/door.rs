@@ -182,10 +182,13 @@ fn limits() -> QuicTransportConfig {
     config
 }
 
-fn tls(key: TlsKey) -> rustls::ServerConfig {
+pub(super) fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     #[expect(deprecated, reason = "post-quantum key shares would double a handshake's packets")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder = rustls::ServerConfig::builder_with_provider(provider);
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn tls(key: TlsKey) -> rustls::ServerConfig {
+    let builder = rustls::ServerConfig::builder_with_provider(provider());
     let builder =
         builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3");
     let mut config =

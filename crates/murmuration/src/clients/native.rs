@@ -8,7 +8,7 @@ use futures_util::future::OptionFuture;
 use murmuration_client::{
     self as client, Config, Ended, NotTaken, Output, Reading, Start, Status, TlsKey,
 };
-use murmuration_core::{Ticket, Time};
+use murmuration_core::{Round, Ticket, Time};
 use tokio::sync::{mpsc, watch};
 
 use super::dial::{Transports, dial};
@@ -88,6 +88,16 @@ impl Client {
         inner.client.restart(inner.now(), start);
         inner.ended.take_if(|_| inner.client.poll_timeout().is_some());
         _ = self.wake.try_send(());
+    }
+
+    /// Says that the game acts on the world's time, so that it is told [if that is given up](client::Client::heed_time).
+    pub fn heed_time(&self) {
+        lock(&self.inner).client.heed_time();
+    }
+
+    /// Makes the retry of an earlier run's call safe. `since` is the round of that run's status before its call.
+    pub fn recall_key(&self, idempotency_key: &[u8], since: Round) {
+        lock(&self.inner).client.recall_key(idempotency_key, since);
     }
 
     /// Its account of itself.

@@ -1,0 +1,138 @@
+// What a page keeps between visits, and how it gets back in.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cpSync } from "node:fs";
+import { after, before, describe, it } from "node:test";
+
+import { daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
+
+const play = (page, link) =>
+  page.evaluate(async (link) => {
+    class Chat extends m.Game {
+      static moves = { say: ["string"] };
+      said = [];
+      say(ctx, text) {
+        this.said.push(text);
+      }
+    }
+    [globalThis.game, globalThis.news] = [new m.Session(await m.Client.join(link, { timeoutMs: 60_000 }), Chat), []];
+    await game.on("news", (it) => news.push(it.cause ?? it.type)).until(() => game.isReady && game.unsettled === 0);
+    return [...game.state.said];
+  }, link);
+
+const stop = ({ child }, signal) => (child.kill(signal), once(child, "exit"));
+
+describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
+  let chromium;
+  before(async () => (chromium = await openBrowser()));
+  after(endAll);
+
+  it("a new key outlasts a crash of the browser, and one in localStorage comes first", async () => {
+    const folder = newFolder();
+    const first = await chromium.lasting(folder);
+    const player = await first.page.evaluate(() => m.playerId());
+    await first.kill();
+    const { page } = await chromium.lasting(folder);
+    assert.equal(await page.evaluate(() => m.playerId()), player);
+
+    await page.evaluate(() => localStorage.setItem("murmuration:key", btoa("\x07".repeat(32))));
+    assert.equal(await page.evaluate(() => m.playerId()), await page.evaluate(() => m.playerId({ key: new Uint8Array(32).fill(7) })));
+  });
+
+  it("a move is stored within its call, or else refused, and a full storage ends nothing", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    await play(page, printed.link);
+    await page.evaluate(() => void (game.moves.say("bye"), game.peer.close()));
+    assert.deepEqual(await play(await chromium.load(page), printed.link), ["bye"]);
+
+    const [made, code] = await page.evaluate(() => {
+      let [size, made] = [0, 0];
+      for (let step = 1 << 23; step > 0; step >>= 1) {
+        try {
+          localStorage.setItem("art", "x".repeat(size + step));
+          size += step;
+        } catch {}
+      }
+      localStorage.setItem("art", "x".repeat(size - 1000));
+      try {
+        for (; made < 1000; made++) game.moves.say(String(made));
+      } catch (error) {
+        return [made, error.code];
+      }
+      return [made];
+    });
+    assert.deepEqual([made > 0, code], [true, "disk"]);
+    assert.deepEqual(await play(await chromium.load(page), printed.link), ["bye", ...Array.from({ length: made }, (_, it) => String(it))]);
+  });
+
+  it("a game goes back when its host does, and plays on", async () => {
+    const [first, backup, page] = [await daemon("host"), newFolder(), await chromium.tab()];
+    await play(page, first.printed.link);
+    await page.evaluate(() => game.moves.say("kept"));
+    await stop(first, "SIGTERM");
+    cpSync(first.data, backup, { recursive: true });
+    const second = await daemonIn(first.data, "host");
+    await page.evaluate(() => game.moves.say("lost"));
+    await stop(second, "SIGKILL");
+    await daemonIn(backup, "host", "--trust-folder");
+    await until(() => page.evaluate(() => news.includes("recovery") && game.isReady));
+    assert.deepEqual(await page.evaluate(() => game.moves.say("new").then(() => [...game.state.said])), ["kept", "new"]);
+  });
+
+  it("a retry is never refused, and is signed from the round of its key's first use at any visit", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const visit = async (link) => {
+      const client = await m.Client.join(link, { topics: ["ore"], start: "recent", transports: "websocket", timeoutMs: 60_000 });
+      const [{ send }, pay] = [WebSocket.prototype, () => client.publish("a payment".padEnd(100), { topic: "ore", key: "pay" }).catch((it) => it.name)];
+      const sent = await new Promise((resolve) => {
+        WebSocket.prototype.send = function (bytes) {
+          if (new TextDecoder().decode(bytes).includes("a payment")) resolve(bytes);
+          send.call(this, bytes);
+        };
+        pay();
+      });
+      await client.publish("a later event", { topic: "ore" });
+      client.close();
+      // The varint after the frame's header, the signer, the history, the key and the forerunner.
+      const [low, high] = sent.subarray(7 + 33 + 1 + 9 + 1);
+      return { from: low < 128 ? low : low - 128 + 128 * high, retry: await pay() };
+    };
+    const first = await page.evaluate(visit, printed.link);
+    const second = await (await chromium.load(page)).evaluate(visit, printed.link);
+    assert.ok(0 < second.from && second.from <= first.from, JSON.stringify([first, second]));
+    assert.equal(first.retry, "Unknown");
+  });
+
+  it("a page joins from a sandboxed frame with a storage of its own, whatever objects inherit", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    await page.setContent(`<iframe sandbox="allow-scripts" src="${page.url()}"></iframe>`);
+    const outcomes = await page.frames()[1].evaluate(async (link) => {
+      const [{ Client }, storage] = [await import("/index.js"), { getItem: () => null, setItem() {} }];
+      const join = (options) => Client.join(link, options).then((it) => (it.close(), "joined"), (it) => it.code);
+      Object.defineProperty(Object.prototype, "error", { value: 1, writable: true });
+      return [await join({}), await join({ storage, timeoutMs: 60_000 })];
+    }, printed.link);
+    assert.deepEqual(outcomes, ["disk", "joined"]);
+  });
+
+  it("a join that gets no further ends, and closes its connections", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const sockets = [];
+    page.on("websocket", (it) => sockets.push(it));
+    const join = ([link, timeoutMs]) => m.Client.join(link, { start: "1@77", transports: "websocket", timeoutMs }).catch((it) => it.cause);
+    assert.equal(await page.evaluate(join, [printed.link, 2000]), "no_answer");
+    assert.equal(await page.evaluate(join, [printed.link, 60_000]), "unknown_history");
+    await until(() => sockets.length > 0 && sockets.every((it) => it.isClosed()));
+  });
+
+  it("a page gets through although Chromium delays its handshakes for the failed ones", async () => {
+    const [{ printed, gateway }, page] = [await daemon("host"), await chromium.tab()];
+    const state = await page.evaluate(async ([link, gateway]) => {
+      // Eleven make the delay 5 to 15 s, and a dial lasts 4 s.
+      for (let count = 0; count < 11; count++) await new WebTransport(`https://${gateway}/`).closed.catch(() => {});
+      return m.Client.join(link, { transports: "encrypted", timeoutMs: 120_000 }).then(() => "joined", (it) => it.cause);
+    }, [printed.link, gateway]);
+    assert.equal(state, "joined");
+  });
+});
