@@ -419,6 +419,9 @@ paths:
       description: |
         Call it when the game starts, and after a `lost` gap. Load the snapshot, then follow the
         stream after its place. After a desync it is always a sealed one.
+
+        The call speaks for the peer's game, and ends its desync. With the read-only token it
+        changes nothing.
       parameters:
         - name: at_least
           in: query
@@ -973,6 +976,7 @@ components:
         stands: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
         generation: { $ref: "#/components/schemas/Generation" }
+        certified_ms: { type: integer, description: "With a ban's `bad_request`, the date of a certificate that it would not void, in milliseconds since 1970." }
 
     Receipt:
       type: object
