@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
     AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
-    Recovery, Revocation, Roll, Time, Validity, World,
+    Recovery, Revocation, Roll, Roots, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -41,7 +41,18 @@ impl OwnerKey {
 
     /// Bans `player` and voids every certificate issued so far for it, once [`Node::enact`] is given this.
     pub fn revoke(&self, world: &World, player: PeerId) -> OwnerCommand {
-        OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
+        self.revoke_through(world, player, Date(0))
+    }
+
+    /// The same, and voids those that are dated up to `certified` too, as when they were signed on a clock that was
+    /// ahead. Only a certificate that is dated later lifts the ban.
+    pub fn revoke_through(&self, world: &World, player: PeerId, certified: Date) -> OwnerCommand {
+        OwnerCommand::Revoke(Revocation::sign(
+            world,
+            &self.identity(),
+            player,
+            today().max(certified),
+        ))
     }
 
     /// Recovers `world` at the peer that called the `roll`, once its [`Node::enact`] is given this.
@@ -70,6 +81,8 @@ pub fn describe_recovery(roll: &Roll) -> String {
         }
         .into(),
         "- If they are running behind a network cut, it is also all that they go on to deliver."
+            .into(),
+        "- The same goes for bans and changes of the settings. Repeat any that this peer lacks."
             .into(),
     ];
     if roll.latest_history != roll.history {
@@ -100,7 +113,8 @@ pub(crate) fn today() -> Date {
 impl Node {
     /// Bans a key from the world, until the owner certifies it anew.
     pub fn ban(&self, owner: &OwnerKey, player: PeerId) -> Pending<Result<(), CommandError>> {
-        self.enact(owner.revoke(self.world(), player))
+        let certified = lock(&self.state.peer).last_certified(player);
+        self.enact(owner.revoke_through(self.world(), player, certified))
     }
 
     /// What shows other players' games this player's account, if its certificate names one.
@@ -193,8 +207,8 @@ impl OwnerTasks {
                 (OwnerTask::Enact(command, reply), _) => self.enact(peer, now, command, reply),
             }
         }
-        for (.., reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
-            let _ = reply.send(Ok(()));
+        for (_, command, reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
+            let _ = reply.send(peer.check_effect(&command).map_err(Into::into));
         }
         self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);
     }
@@ -211,7 +225,7 @@ pub(crate) struct Standing {
     gate: SharedGate,
     founding: SharedFounding,
     me: (PeerId, Option<Validity>),
-    /// The keys whose word it takes on that: its player's contacts.
+    /// The keys whose word it takes on that, besides the lasting contacts': its player's contacts.
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
@@ -228,15 +242,16 @@ impl Standing {
         Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
-    /// Passes the core's gate and founding on to the transport. Returns whether the gate has just shut on this peer.
-    pub fn follow(&mut self, peer: &Peer) -> bool {
+    /// Passes the core's gate and founding on to the transport.
+    pub fn follow(&mut self, peer: &Peer) {
         if let Some(founding) = peer.founding() {
             self.founding.get_or_init(|| founding);
         }
         let (gate, before) = (peer.gate(), self.barred);
-        self.barred = before.or(gate.standing(self.me.0, self.me.1).err());
+        // Of voters that expire together, the roster keeps the last.
+        let is_final = |why: &Barred| *why == Barred::Revoked || peer.is_dismissed();
+        self.barred = before.or(gate.standing(self.me.0, self.me.1).err().filter(is_final));
         *lock(&self.gate) = gate;
-        self.barred != before
     }
 
     pub fn spoken_to(&mut self) {
@@ -244,11 +259,11 @@ impl Standing {
     }
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
-    pub fn turned_away(&mut self, by: PeerId, why: Barred) -> Result<(), Stopped> {
+    pub fn turned_away(&mut self, by: PeerId, why: Barred, roots: &Roots) -> Result<(), Stopped> {
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
         }
-        if !self.believed.contains(&by) {
+        if !self.believed.contains(&by) && roots.lasting_contacts.iter().all(|it| it.id != by) {
             return Ok(());
         }
         let since = self.shunned_since.get_or_insert_with(Instant::now);
