@@ -19,6 +19,7 @@ export type News =
   | { type: "joined" | "left"; account: string }
   | { type: "told"; value: any }
   | { type: "patched"; value: number }
+  | { type: "unsaved"; value: string }
   | { type: "loaded"; position: number }
   | { type: "waiting"; cause: "joining" | "holding" | "gap" | "desync" | "recovery"; value: string }
   | { type: "ready" };

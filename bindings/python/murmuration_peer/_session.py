@@ -55,6 +55,7 @@ class News:
         "left",
         "told",
         "patched",
+        "unsaved",
         "loaded",
         "waiting",
         "ready",

@@ -11,14 +11,12 @@ use murmuration_client::{Bookmark, Client, Delivery, Ended, Item, Output, Readin
 use crate::context::millis;
 use crate::host::Host;
 use crate::outbox::Outbox;
-use crate::player::{Player, Secrets, UNNUMBERED};
+use crate::player::{HASHES_KEPT, Player, Secrets, UNNUMBERED};
 use crate::replica::first_version;
 use crate::{GameError, News, Wait};
 
 /// The pause after a call that failed. The client has tried for a while already.
 const RETRY: Duration = Duration::from_secs(1);
-/// The world seals a snapshot within seconds, so this many of the game's own are enough to compare.
-const HASHES_KEPT: usize = 16;
 
 pub(crate) struct Engine {
     pub player: Player,

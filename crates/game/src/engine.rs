@@ -262,7 +262,7 @@ impl Engine {
 
     fn advance(&mut self, cx: &mut Context<'_>, host: &mut dyn Host) -> Progress {
         self.follow_peer(cx)?;
-        ready!(self.saver.poll(cx, &self.node))?;
+        ready!(self.saver.poll(cx, &self.node, &mut self.player.replica.news))?;
         match &mut self.source {
             Source::Restoring(restoring) => {
                 let found = ready!(restoring.poll_unpin(cx))?;
@@ -272,7 +272,7 @@ impl Engine {
             Source::Stream(_) => ready!(self.read(cx, host))?,
         }
         // The game may not call again for a while, and the world waits for its snapshot's hash.
-        _ = self.saver.poll(cx, &self.node)?;
+        _ = self.saver.poll(cx, &self.node, &mut self.player.replica.news)?;
         if self.position() > Position(0) {
             self.enter_world()?;
             self.player.settle();
@@ -290,8 +290,8 @@ impl Engine {
     }
 
     /// Learns the ledger's version, and whether the game has passed a sealed snapshot that it did not take.
-    fn review(&mut self) {
-        let Source::Stream(reading) = &mut self.source else { return };
+    fn review(&mut self) -> Result<(), GameError> {
+        let Source::Stream(reading) = &mut self.source else { return Ok(()) };
         let status = self.node.status();
         reading.review_at = reading.stream.time() + REVIEW_EVERY;
         if status.phase == Phase::Live {
@@ -307,6 +307,7 @@ impl Engine {
         }
         let replicas = self.topics.replicas().chain([&mut self.player.replica]);
         pass_on_bans(&self.node, status.members, replicas.map(|it| &*it));
+        status.sealed_snapshot.map_or(Ok(()), |it| self.saver.compare(it))
     }
 
     /// Sends moves, and shows the others', while the peer is live and the game has caught up with it.
@@ -331,7 +332,7 @@ impl Engine {
         }
         let has_caught_up = self.goal.is_some_and(|goal| goal <= self.position());
         if has_caught_up && !self.is_ready() && self.is_reading_on() {
-            self.review();
+            self.review()?;
             if self.is_reading_on() {
                 self.enter_world()?;
                 self.player.settle();
@@ -438,7 +439,7 @@ impl Engine {
                 self.saver.queue.push_back((reading.stream.bookmark(), bytes));
             }
             if self.sender.is_some() && reading.stream.time() >= reading.review_at {
-                self.review();
+                self.review()?;
             }
         }
         Poll::Ready(Ok(()))
@@ -541,7 +542,7 @@ impl Engine {
 
     /// A snapshot of the state that is being left must not be stored after the search has begun.
     fn restore(&mut self, search: impl Future<Output = Result<Found, GameError>> + Send + 'static) {
-        let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing);
+        let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing.map(|it| it.1));
         self.source = Source::Restoring(stored.then(|_| search).boxed());
     }
 

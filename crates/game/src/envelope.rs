@@ -19,10 +19,11 @@ pub(crate) enum Body {
     Move(Bytes),
     /// The owner's word that the world plays by this version from here on.
     Activation(u32, Signature),
-    /// The account that the player's certificate names, for its later moves.
-    Account(Box<AccountProof>),
-    /// The same for the second edition, in which a later certificate overrules an earlier one.
-    Certificate(Box<(Certificate, Option<AccountProof>)>),
+    /// The account that the player's certificate names, for its later moves. The certificate gives it a date, and
+    /// follows the envelope's end, where the first edition does not look.
+    Account(Box<AccountProof>, #[serde(skip)] Option<Box<Certificate>>),
+    /// A certificate that names none, in the second edition.
+    NoAccount(Box<Certificate>),
     /// The owner's ban of a key that has an account, in the second edition. Any player may pass it on.
     Ban(Box<Revocation>),
 }
@@ -68,7 +69,12 @@ pub(crate) fn activation_text(world: &World, version: u32) -> Vec<u8> {
 pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> Bytes {
     let back = if follows == 0 { 0 } else { number - follows };
     let fields = (number, back, number - unsettled, body);
-    postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes").into()
+    let mut bytes =
+        postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes");
+    if let Body::Account(_, Some(certificate)) = body {
+        bytes.extend(certificate.encode());
+    }
+    bytes.into()
 }
 
 pub(crate) fn mark(payload: &[u8]) -> Bytes {
@@ -84,8 +90,11 @@ pub(crate) fn is_marked(payload: &[u8]) -> bool {
 /// a client with no outbox can play.
 pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
     let wrapped = || {
-        let (number, back, open, body): (u64, u64, u64, Body) =
-            postcard::from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
+        let ((number, back, open, mut body), rest): ((u64, u64, u64, Body), _) =
+            postcard::take_from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
+        if let Body::Account(_, certificate) = &mut body {
+            *certificate = postcard::from_bytes(rest).ok();
+        }
         let follows = if back == 0 { 0 } else { number.checked_sub(back)? };
         let turn = Turn { number, follows, unsettled: number.checked_sub(open)? };
         Some((Some(turn).filter(|it| *it != Turn::ANY), body))

@@ -52,7 +52,7 @@ pub enum GameError {
     /// The outbox could not be read or written.
     #[error("cannot use the outbox: {0}")]
     Disk(String),
-    /// A snapshot could not be stored. The next session goes on from the one before it.
+    /// The state is too large for a snapshot.
     #[error(transparent)]
     #[cfg(feature = "member")]
     Snapshot(std::sync::Arc<SnapshotError>),

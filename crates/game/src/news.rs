@@ -91,6 +91,8 @@ pub enum News {
     Patched(u32),
     /// The state has been replaced by that at this position: a snapshot, or the world's beginning.
     Loaded(Position),
+    /// A snapshot could not be written, for this reason. The game goes on, and its log grows until one can.
+    Unsaved(String),
     /// The state is not up to date, for this reason and in these words. Moves wait in the outbox.
     Waiting(Wait, String),
     /// The state has caught up with the world, and moves are being sent.

@@ -18,7 +18,9 @@ use crate::replica::Replica;
 use crate::turns::Turns;
 use crate::{GameError, MoveId, News};
 
-/// How many of its snapshots' positions a game remembers. The world seals one within seconds.
+/// The world seals a snapshot within seconds, so this many of the game's own are enough to compare.
+pub(crate) const HASHES_KEPT: usize = 16;
+/// How many of their positions it remembers, which is enough for a long replay.
 const POSITIONS_KEPT: usize = 4096;
 /// Stands for the number of an event that is not a move.
 pub(crate) const UNNUMBERED: u64 = u64::MAX;
@@ -147,12 +149,17 @@ impl Player {
         let name = record.accounts.get(&self.id).filter(|_| !record.has_void_account(self.id));
         let differs = name != certificate.account.map(|_| &self.account);
         if !self.may_use_second_edition() {
-            return certificate.account.filter(|_| differs).map(|it| Body::Account(it.into()));
+            return certificate
+                .account
+                .filter(|_| differs)
+                .map(|it| Body::Account(it.into(), None));
         }
         // Without a renewal's date, anyone could void the account with a ban that the renewal has lifted.
         let is_renewed = name.is_some() && record.is_news(self.id, certificate.into());
-        (differs || is_renewed)
-            .then(|| Body::Certificate((*certificate, certificate.account).into()))
+        (differs || is_renewed).then(|| match certificate.account {
+            Some(proof) => Body::Account(proof.into(), Some((*certificate).into())),
+            None => Body::NoAccount((*certificate).into()),
+        })
     }
 
     /// Fails if the world would never count the player's moves for its account. A ban is for its peer to report.

@@ -125,6 +125,7 @@ impl Record {
     }
 
     /// The number of a player's last move, or zero.
+    #[cfg(feature = "member")]
     pub fn last_move(&self, player: PeerId) -> u64 {
         self.players.get(&player).map_or(0, Turns::last)
     }

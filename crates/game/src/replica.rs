@@ -236,11 +236,14 @@ impl Replica {
         {
             let outcome = match body {
                 Body::Move(json) => self.play(host, event, json)?,
-                Body::Account(proof) => self.name(host, player, None, Some(&proof))?,
-                Body::Certificate(it) if self.record.is_second_edition => {
-                    self.name(host, player, Some(&it.0), it.1.as_ref())?
+                Body::Account(proof, certificate) => {
+                    let certificate = certificate.filter(|_| self.record.is_second_edition);
+                    self.name(host, player, certificate.as_deref(), Some(&proof))?
                 }
-                Body::Certificate(_) | Body::Ban(_) => {
+                Body::NoAccount(certificate) if self.record.is_second_edition => {
+                    self.name(host, player, Some(&certificate), None)?
+                }
+                Body::NoAccount(_) | Body::Ban(_) => {
                     self.play(host, event, event.payload.clone())?
                 }
                 Body::Activation(version, signature) => self.activate(host, version, &signature)?,

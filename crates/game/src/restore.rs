@@ -10,9 +10,11 @@ use futures_util::FutureExt;
 use murmuration::{
     Bookmark, Bytes, Node, Offer, Pending, Position, Snapshot, SnapshotError, StartError, Stopped,
 };
+use murmuration_chain::types::{Manifest, Snapshot as Stored};
 use tokio::sync::oneshot;
 
-use crate::GameError;
+use crate::player::HASHES_KEPT;
+use crate::{GameError, News};
 
 /// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
 pub(crate) const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -75,33 +77,56 @@ pub(crate) async fn repair(node: Node) -> Result<Found, GameError> {
 #[derive(Default)]
 pub(crate) struct Saver {
     pub queue: VecDeque<(Bookmark, Bytes)>,
-    pub storing: Option<Pending<Result<Offer, SnapshotError>>>,
+    pub storing: Option<(Stored, Pending<Result<Offer, SnapshotError>>)>,
+    /// The last few that the disk did not take, which the peer cannot compare with the world's.
+    unsaved: VecDeque<(Offer, SnapshotError)>,
 }
 
 impl Saver {
     /// It is pending while a snapshot waits for its turn, so a replay cannot outrun the disk.
     ///
-    /// It fails if one cannot be stored. A game that played on would leave its last snapshot ever further behind.
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node) -> Poll<Result<(), GameError>> {
+    /// A failed write is only news, since the log keeps all that follows the last snapshot.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        node: &Node,
+        news: &mut VecDeque<News>,
+    ) -> Poll<Result<(), GameError>> {
         loop {
-            match self.storing.as_mut().map(|it| it.poll_unpin(cx)) {
+            let result = match self.storing.as_mut().map(|it| it.1.poll_unpin(cx)) {
                 Some(Poll::Pending) if self.queue.is_empty() => return Poll::Ready(Ok(())),
                 Some(Poll::Pending) => return Poll::Pending,
-                Some(Poll::Ready(Err(
-                    error @ (SnapshotError::TooLarge | SnapshotError::Disk(_)),
-                ))) => {
-                    *self = Self::default();
-                    return Poll::Ready(Err(GameError::Snapshot(Arc::new(error))));
+                Some(Poll::Ready(result)) => result.err().zip(self.storing.take()),
+                None => None,
+            };
+            match result {
+                Some((error @ SnapshotError::TooLarge, _)) => {
+                    Err(GameError::Snapshot(error.into()))?
+                }
+                Some((error @ SnapshotError::Disk(_), (snapshot, _))) => {
+                    news.push_back(News::Unsaved(error.to_string()));
+                    let offer = Manifest::of(&snapshot).expect("it was not too large").offer();
+                    self.unsaved.truncate(HASHES_KEPT - 1);
+                    self.unsaved.push_front((offer, error));
                 }
                 // A desync, a recovery or a stop is reported in its own way.
-                Some(Poll::Ready(Err(error))) => tracing::warn!(%error, "a snapshot is of no use"),
-                Some(Poll::Ready(Ok(_))) | None => {}
+                Some((error, _)) => tracing::warn!(%error, "a snapshot is of no use"),
+                None => {}
             }
-            self.storing =
-                self.queue.pop_front().map(|(place, bytes)| node.put_snapshot(place, bytes));
-            if self.storing.is_none() {
-                return Poll::Ready(Ok(()));
-            }
+            let Some((place, bytes)) = self.queue.pop_front() else { return Poll::Ready(Ok(())) };
+            let stored = node.put_snapshot(place, bytes.clone());
+            self.storing = Some((Stored { position: place.position, bytes }, stored));
         }
+    }
+
+    /// Fails if the game has drifted from this snapshot, and cannot be mended for want of a disk.
+    pub fn compare(&self, sealed: Offer) -> Result<(), GameError> {
+        let own = self.unsaved.iter().find(|it| it.0.position == sealed.position && it.0 != sealed);
+        own.map_or(Ok(()), |(_, error)| {
+            Err(GameError::Broken(format!(
+                "differs from the world's at position {}, and {error}",
+                sealed.position
+            )))
+        })
     }
 }

@@ -29,7 +29,7 @@ namespace Murmuration.Games
 
         internal object this[string name] => fields.ContainsKey(name) ? fields[name] : null;
 
-        /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, patched, loaded, waiting and ready.</summary>
+        /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, patched, unsaved, loaded, waiting and ready.</summary>
         public string Type => (string)this["type"];
         /// <summary>The move, what a rule told, the new version, or why the game waits: strings, longs, lists and dictionaries.</summary>
         public object Value => this["value"];

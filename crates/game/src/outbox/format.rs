@@ -93,7 +93,7 @@ impl Outbox {
         self.has_changed = true;
         match entry {
             // A session shows the account that its certificate names now.
-            Entry::Move(number, Body::Account(_)) => self.highest = self.highest.max(number),
+            Entry::Move(number, Body::Account(..)) => self.highest = self.highest.max(number),
             Entry::Move(number, body) => self.hold(number, Past::Sent, body),
             Entry::SettledThrough(last) => {
                 self.highest = self.highest.max(last);

@@ -275,3 +275,29 @@ fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
     outbox.push(Body::Move("1".into())).unwrap();
     assert!(outbox.unheard.is_empty() && outbox.moves[0].number > turns.last());
 }
+
+#[test]
+#[should_panic(expected = "the move is lost")]
+fn known_issue_a_power_cut_just_after_the_call_loses_a_move() {
+    /// What is sure to be on the disk. An append returns before its sync.
+    struct Synced(std::sync::mpsc::Sender<Vec<u8>>);
+
+    impl Shelf for Synced {
+        fn append(&mut self, _: &[u8]) -> Result<bool, GameError> {
+            Ok(true)
+        }
+
+        fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError> {
+            self.0.send(bytes.into()).map_err(GameError::bad_request)
+        }
+    }
+
+    let (disk, synced) = std::sync::mpsc::channel();
+    let mut outbox = Outbox { shelf: Some(Box::new(Synced(disk))), ..Outbox::default() };
+    outbox.push(Body::Move("1".into())).unwrap();
+    outbox.rewrite().unwrap();
+    outbox.push(Body::Move("2".into())).unwrap();
+    let left = Outbox::read(synced.try_iter().last().as_deref(), 0).unwrap().0.moves.len();
+    assert!(left > 0);
+    assert_eq!(left, 2, "the move is lost");
+}

@@ -82,6 +82,9 @@ pub(super) enum NewsReport<'a> {
     Loaded {
         position: u64,
     },
+    Unsaved {
+        value: &'a str,
+    },
     Waiting {
         cause: Wait,
         value: &'a str,
@@ -122,6 +125,7 @@ impl<'a> From<&'a News> for NewsReport<'a> {
             News::Patched(version) => Self::Patched { value: *version },
             News::Loaded(position) => Self::Loaded { position: position.0 },
             News::Waiting(cause, words) => Self::Waiting { cause: *cause, value: words },
+            News::Unsaved(words) => Self::Unsaved { value: words },
             News::Ready => Self::Ready,
         }
     }

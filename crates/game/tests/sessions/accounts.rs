@@ -96,7 +96,8 @@ fn a_ban_that_is_lifted_leaves_a_key_the_account_that_it_is_certified_for() {
 fn known_issue_a_key_that_is_let_in_again_shows_its_old_account_with_its_new_certificate() {
     let world = certified();
     let (mut ann, bob, [old, new]) = after_a_ban(&world, None);
-    let forged = postcard::to_extend(&(new, old.account), b"\xfe\x01\0\0\0\x03".to_vec()).unwrap();
+    let forged =
+        postcard::to_extend(&(old.account.unwrap(), new), b"\xfe\x01\0\0\0\x02".to_vec()).unwrap();
     until!(ann => bob.publish(forged.clone()).wait().is_ok());
     pay_with_no_session(&mut ann, &bob);
 }

@@ -44,7 +44,7 @@ fn flood(node: &Node, through: u64, mut meanwhile: impl FnMut()) {
 }
 
 #[test]
-fn a_snapshot_that_cannot_be_stored_ends_the_session_and_the_log_keeps_the_game() {
+fn a_snapshot_that_cannot_be_stored_is_reported_and_the_log_keeps_the_game() {
     let world = World::busy();
     let mut ann: Player = world.start("ann", None);
     until!(ann => ann.game.is_ready());
@@ -52,7 +52,7 @@ fn a_snapshot_that_cannot_be_stored_ends_the_session_and_the_log_keeps_the_game(
     _ = fs::remove_dir_all(&folder);
     fs::write(&folder, "in the way").unwrap();
     ann.pay(0..600);
-    until!(ann => matches!(ann.error, Some(GameError::Snapshot(_))));
+    until!(ann => ann.news.iter().any(|it| matches!(it, News::Unsaved(_))));
     flood(ann.node(), 2100, || {});
     ann.crash();
 
