@@ -48,6 +48,8 @@ pub(super) struct Connection {
     /// When the client said hello, and how long the answer took.
     pub greeted: Option<Time>,
     pub round_trip: Duration,
+    /// That of its challenge.
+    pub version: u32,
     pub standing: Standing,
     /// It is ready once it has named one.
     pub head: Option<Round>,
@@ -262,6 +264,7 @@ impl Connections {
             received: 0,
             greeted: None,
             round_trip: Duration::ZERO,
+            version: 0,
             standing: Standing::default(),
             head: None,
             last_proof: None,

@@ -25,8 +25,8 @@ use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
-    HistoryId, Identity, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer, Phase, Post,
-    Refused, Round, Ticket, Time,
+    HistoryId, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer,
+    Phase, Post, Refused, Round, Ticket, Time,
 };
 
 use self::connections::{Connections, Needs};
@@ -261,14 +261,19 @@ impl Client {
             _ => "this client is looking for a gateway and a checkpoint".into(),
         };
         let (place, time) = self.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
-        let (round, moves) = (self.progress.0.max(self.reached.1), self.connections.moves);
+        // It reads old rounds again to prove its place.
+        let round = if self.phase == Phase::Live { self.progress.0 } else { self.reached.1 };
+        let moves = self.connections.moves;
         let last_fault = self.connections.last_fault.clone();
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
     }
 
-    /// The world's ledger version as far as it knows, or else the first.
-    pub fn ledger_version(&self) -> murmuration_chain::types::LedgerVersion {
-        self.reader.ledger().map(|it| it.version()).unwrap_or_default()
+    /// The world's ledger version as far as it knows, or else the first. A client of topics has only its gateway's word
+    /// for whether that is 2 or later.
+    pub fn ledger_version(&self) -> LedgerVersion {
+        let has_word = self.connections.server().is_some_and(|it| it.version == VERSION);
+        let said = (has_word && self.topics.is_some()).then_some(LedgerVersion::V2);
+        self.reader.ledger().map(|it| it.version()).or(said).unwrap_or_default()
     }
 
     /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
@@ -366,6 +371,7 @@ impl Client {
         };
         let (id, standing) = (server.id, server.standing.clone());
         let is_last_hope = self.connections.directory.is_last_hope(&server.address);
+        let is_blameless = self.connections.directory.is_blameless(&server.address);
         if has_moved {
             self.reader.on_move(&standing);
             self.hands.outbox.on_move();
@@ -373,6 +379,13 @@ impl Client {
         }
         if self.hands.trust.needs().is_some() || !self.review_bearings(is_last_hope)? {
             return Ok(());
+        }
+        // The other may only boast of one, so no gateway is left twice for this.
+        if standing.snapshot.is_none()
+            && (is_blameless && self.reader.seeks_snapshot())
+            && self.connections.ready().any(|it| it.standing.snapshot.is_some())
+        {
+            return Err(Fault::Lacks.into());
         }
         self.reader.choose(&mut self.hands, &standing, is_last_hope)
     }
@@ -384,13 +397,13 @@ impl Client {
         }
         let connection = self.connections.get(id).expect("the caller has found it");
         match &mut reply {
-            Reply::Challenge(VERSION, challenge) if connection.greeted.is_none() => {
-                connection.greeted = Some(self.now);
+            Reply::Challenge(version @ 1..=VERSION, challenge) if connection.greeted.is_none() => {
+                (connection.greeted, connection.version) = (Some(self.now), *version);
                 let hello = Hello::new(&self.link.pass, &self.identity, challenge);
                 let topics = self.topics.clone().filter(|_| !self.is_comparing);
                 self.connections.send(id, &Request::Hello(Box::new(hello), topics));
             }
-            Reply::Challenge(VERSION, _) => return Err(Malformed.into()),
+            Reply::Challenge(1..=VERSION, _) => return Err(Malformed.into()),
             Reply::Challenge(version, _) => return Err(Fault::OtherVersion(*version).into()),
             Reply::Refused(why) => return Err(Fault::Refused(*why).into()),
             Reply::NotCarried(key, why) => {
@@ -483,8 +496,8 @@ impl Client {
             self.connections.directory.praise(&address);
         }
         let sent = needs.head.max(needs.unproved);
-        if phase == Phase::Live && !needs.is_waiting {
-            (self.gains, self.reached.1) = (Default::default(), needs.head);
+        if phase == Phase::Live {
+            self.gains = Default::default();
         } else if own_claim.is_some_and(|it| sent + WINDOW < it) {
             self.gains.1 = self.gains.1.max(sent);
         }

@@ -42,6 +42,11 @@ pub(super) trait Reader: Send {
 
     fn needs(&self) -> Needs;
 
+    /// Whether it is about to start from its gateway's snapshot, or from the beginning if that has none.
+    fn seeks_snapshot(&self) -> bool {
+        false
+    }
+
     /// Drops the rounds that it has followed, to start from a checkpoint again.
     fn rewind(&mut self);
 

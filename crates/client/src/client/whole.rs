@@ -173,6 +173,10 @@ impl Reader for Whole {
         matches!(self.start, Start::After(_))
     }
 
+    fn seeks_snapshot(&self) -> bool {
+        matches!((self.start, &self.stage), (Start::Snapshot(_), Stage::Choosing))
+    }
+
     fn rewind(&mut self) {
         if self.follower.take().is_some() {
             self.stage = Stage::Choosing;

@@ -29,7 +29,7 @@ use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{SignedHead, Topics};
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{Refused, Time, World};
+use murmuration_chain::types::{LedgerVersion, Refused, Time, World};
 
 use self::bucket::Bucket;
 pub use self::fairness::{source_of, who_yields};
@@ -82,6 +82,8 @@ pub struct Gateway {
     seed: [u8; 32],
     now: Time,
     gate: Gate,
+    /// That of its challenges.
+    version: u32,
     /// And the same as it is sent.
     standing: (Standing, Bytes),
     refer_anew_at: Time,
@@ -117,6 +119,7 @@ impl Gateway {
             seed,
             now,
             gate: Gate::new(world),
+            version: 1,
             standing: (Standing::default(), frame(&Reply::Standing(Box::default()))),
             refer_anew_at: now,
             heads: Heads::default(),
@@ -155,6 +158,14 @@ impl Gateway {
         }
         self.announce(member.standing);
         (self.has_news, self.send_at) = (true, Some(now));
+    }
+
+    /// Says which version the member's ledger has. Clients must say hello again if that turns older ones away.
+    pub fn handle_ledger_version(&mut self, ledger: LedgerVersion) {
+        if ledger >= LedgerVersion::V2 && std::mem::replace(&mut self.version, VERSION) != VERSION {
+            self.outputs.extend(std::mem::take(&mut self.guests).into_keys().map(Output::Close));
+            self.queue.clear();
+        }
     }
 
     /// Takes each block that the member delivers, even an empty one.
@@ -223,7 +234,7 @@ impl Gateway {
             return self.outputs.push_back(Output::Close(id));
         }
         self.guests.insert(id, Guest::new(now, source));
-        self.send(id, frame(&Reply::Challenge(VERSION, self.challenge(id))));
+        self.send(id, frame(&Reply::Challenge(self.version, self.challenge(id))));
     }
 
     /// Takes the next bytes of a connection, cut anywhere.

@@ -132,3 +132,18 @@ fn known_issue_a_call_overtakes_another_if_a_second_tab_uses_the_key_between_the
     assert_eq!(texts.len(), 3);
     assert!(texts[2] == "last", "the last call has overtaken the first");
 }
+
+#[test]
+#[should_panic(expected = "the retry has another place")]
+fn known_issue_a_retry_at_a_later_visit_gets_a_place_with_no_checksum() {
+    let mut town = Town::of(1);
+    let places = [(); 2].map(|()| {
+        let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
+        let client = &mut town.players[player].client;
+        let ticket = client.publish(town.now, "once".into(), Some(b"key")).unwrap();
+        town.chatter(20.0, 16_000);
+        town.players[player].answers[&ticket].unwrap().unwrap().place
+    });
+    assert_eq!(places[0].position, places[1].position);
+    assert!(places[0] == places[1], "the retry has another place");
+}

@@ -215,3 +215,34 @@ fn a_client_that_has_slept_asks_the_far_gateway_before_it_takes_a_gap() {
     assert!(town.players[players[0]].events() == town.houses[0].events);
     assert!(town.players[players[1]].events() == town.events_of_ore());
 }
+
+#[test]
+fn a_client_takes_the_snapshot_of_either_gateway_and_is_only_delayed_by_a_false_offer() {
+    for is_sealed in [true, false] {
+        let mut town = Town::of(2);
+        town.chatter(3.0, 10);
+        let snapshot = Snapshot { position: Position(20), bytes: "the state".into() };
+        let manifest = Manifest::of(&snapshot).unwrap();
+        for (house, offer) in town.houses.iter_mut().zip([None, Some(manifest.offer())]) {
+            house.peer.offer_snapshots(Vec::from_iter(is_sealed.then(|| manifest.clone())));
+            house.snapshot = Some(snapshot.clone());
+            house.lie = Some(Box::new(move |mut reply| {
+                if let Reply::Standing(it) = &mut reply {
+                    it.snapshot = offer;
+                }
+                Some(reply)
+            }));
+        }
+        town.chatter(10.0, 10);
+        for _ in 0..8 {
+            let mut config = town.config(Start::Snapshot(Position(0)));
+            config.link.gateways.extend(town.link(1).gateways);
+            town.join(config);
+        }
+        town.run(20.0);
+        let events = &town.houses[0].events[if is_sealed { 20 } else { 0 }..];
+        for player in &town.players {
+            assert!(player.events() == events, "{is_sealed}: {:?}", player.client.status());
+        }
+    }
+}

@@ -135,3 +135,18 @@ fn a_client_of_one_topic_fetches_only_its_part_of_a_snapshot() {
     assert_eq!(town.players[player].events(), town.events_of_ore()[7..]);
     assert!(town.houses.iter().map(|it| it.gateway.stats().bytes_sent).sum::<u64>() < 400_000);
 }
+
+#[test]
+fn a_client_of_one_topic_is_greeted_anew_when_its_world_moves_to_version_2() {
+    let mut town = Town::of(0);
+    town.found_in_version_0();
+    let version = |town: &Town| town.houses[0].peer.status(town.now).ledger_version;
+    town.run_until(|it| it.houses[0].peer.present_mark().is_some());
+    let player = town.join_for_ore(Start::Recent);
+    town.run_until(|it| it.players[player].client.status().gateway.is_some());
+    assert!(version(&town).max(town.players[player].client.ledger_version()) < LedgerVersion::V2);
+    town.run_until(|it| version(it) == LedgerVersion::V2);
+    town.run(5.0);
+    let client = &town.players[player].client;
+    assert_eq!((client.ledger_version(), client.status().phase), (LedgerVersion::V2, Phase::Live));
+}

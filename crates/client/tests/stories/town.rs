@@ -158,6 +158,9 @@ impl House {
                 .map(|it| str::from_utf8(it).unwrap().parse().unwrap())
                 .collect(),
         };
+        if status.round > Round(0) {
+            self.gateway.handle_ledger_version(status.ledger_version);
+        }
         let (head, gate) = (status.round, self.peer.gate());
         self.gateway
             .handle_member(now, Member { head, gate, standing, budget_bytes_per_s: self.budget });

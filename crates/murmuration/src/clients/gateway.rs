@@ -10,13 +10,13 @@ use murmuration_chain::client_event::Key;
 use murmuration_chain::topics::SignedHead;
 use murmuration_client::gateway::{Found, Output, Stats, Want};
 use murmuration_client::{ConnectionId, Gateway, Pass, TlsKey};
-use murmuration_core::Block;
+use murmuration_core::{Block, Round};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 use super::door::{Caller, Door};
-use super::member::{Budget, find, look_at, other_gateways};
+use super::member::{Budget, find, look_at, other_gateways, stock_snapshots};
 use super::pipe::{Arrival, Outlet, outlet};
 use crate::disk::secret_file::write_whole;
 use crate::net::forwarder::{Forwarder, Leases};
@@ -167,6 +167,7 @@ impl Bound {
             if let Err(error) = door.open(TlsKey::of(&pass), called) {
                 return tracing::error!(%error, "the gateway cannot start, so this peer serves no clients");
             }
+            tokio::spawn(stock_snapshots(state.clone()));
             tokio::spawn(keep_port_open(state, opener));
             tokio::select! { _ = stop => {}, () = server.run(news, callers, arrivals) => {} }
         };
@@ -265,8 +266,13 @@ impl Server {
         *lock(&handle.stats) = stats;
         let mut peer = lock(&state.peer);
         peer.want_signed_heads(state.now(), stats.of_topics > 0);
+        let status = peer.status(now);
+        // A peer with no history names the newest version that it knows.
+        if status.round > Round(0) {
+            self.gateway.handle_ledger_version(status.ledger_version);
+        }
         if announces {
-            let address = handle.address(state, peer.status(now).contact.addr);
+            let address = handle.address(state, status.contact.addr);
             peer.announce_gateway(address.to_string().into());
         }
     }

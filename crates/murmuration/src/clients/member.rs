@@ -1,7 +1,7 @@
 //! What a gateway learns from its member. It holds the peer's lock only for a moment, and reads as any reader does.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use murmuration_client::gateway::{BLOCKS_READ, Found, Member, Want};
 use murmuration_client::wire::Standing;
@@ -9,10 +9,15 @@ use murmuration_core::params::{GIVEN_SHARE, PACKET_OVERHEAD_BYTES};
 use murmuration_core::{Peer, Read, Record};
 
 use crate::node::State;
+use crate::snapshots::fetch_sealed;
 use crate::{Address, lock};
 
 /// The member's own upload is an average over about this many looks.
 const LOOKS: f64 = 8.0;
+/// How often it looks for a newly sealed snapshot.
+const SNAPSHOT_LOOK: Duration = Duration::from_millis(500);
+/// It rests so many times as long as a download took, since a busy world may seal snapshots as fast as they come.
+const REST_PER_DOWNLOAD: u32 = 3;
 
 /// Works out what the member leaves of its half of the line.
 pub(super) struct Budget {
@@ -43,7 +48,7 @@ pub(super) fn other_gateways(peer: &Peer) -> Vec<Address> {
 }
 
 pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
-    let (held, oldest) = (state.snapshot_store.manifests(), state.disk.stats().oldest_checkpoint);
+    let (held, oldest) = (state.snapshot_store.servable(), state.disk.stats().oldest_checkpoint);
     let peer = lock(&state.peer);
     let (status, histories) = (peer.status(state.now()), peer.histories());
     let standing = Standing {
@@ -60,6 +65,20 @@ pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
     Member { head: status.round, gate: peer.gate(), standing, budget_bytes_per_s }
 }
 
+/// Keeps the newest sealed snapshot at hand, even if the member runs no game.
+pub(super) async fn stock_snapshots(state: Arc<State>) {
+    loop {
+        let (newest, began) =
+            (lock(&state.peer).sealed_snapshots().last().copied(), Instant::now());
+        if let Some(offer) = newest
+            && state.snapshot_store.servable().iter().all(|it| it.offer() != offer)
+        {
+            _ = fetch_sealed(&state, offer.position, &|| true).await;
+        }
+        tokio::time::sleep(SNAPSHOT_LOOK + began.elapsed() * REST_PER_DOWNLOAD).await;
+    }
+}
+
 pub(super) async fn find(state: Arc<State>, want: Want) -> Option<Found> {
     match want {
         Want::Blocks(from) => {
@@ -73,7 +92,7 @@ pub(super) async fn find(state: Arc<State>, want: Want) -> Option<Found> {
         },
         Want::Handovers(round) => lock(&state.peer).handovers_from(round).map(Found::Bytes),
         Want::Snapshot(offer, 0) => {
-            let mut held = state.snapshot_store.manifests().into_iter();
+            let mut held = state.snapshot_store.servable().into_iter();
             held.find(|it| it.offer() == offer).map(|it| Found::Bytes(it.outline))
         }
         Want::Snapshot(offer, part) => {

@@ -6,6 +6,8 @@ use murmuration::client::{Config, Identity, Item, Reading, Start, Topics, Transp
 use murmuration::{Client, Delivery, Node, Options, Position, Post};
 use tokio::time::timeout;
 
+use crate::support::{Game, publish, until};
+
 async fn host(folder: &std::path::Path) -> Node {
     let mut options = Options::host(folder, |_, _| {}).unwrap();
     options.listen = "127.0.0.1:0".parse().unwrap();
@@ -60,4 +62,29 @@ async fn clients_publish_by_either_transport_and_get_a_members_items_through_its
         node.stop().await;
     };
     timeout(Duration::from_secs(120), story).await.unwrap();
+}
+
+#[test]
+fn a_gateway_with_no_game_serves_the_sealed_snapshot_and_holds_none_as_its_own() {
+    let game = Game::new(100);
+    let ann = game.start("ann", None);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    options.join.push(ann.status().contact.into());
+    (options.follow_only, options.gateway) = (true, "127.0.0.1:0".parse().ok());
+    let bob = game.run(options);
+    until(|| bob.publish("hello").wait().is_ok());
+    publish(&ann, &["a move"]);
+    ann.put_snapshot(Position(1), "the state").wait().unwrap();
+    until(|| bob.status().sealed_snapshot.is_some());
+    let story = async {
+        for topics in [Topics::new("ore".parse().ok()).ok(), None] {
+            let (link, identity) = (bob.link().unwrap(), Identity::from_secret([7; 32]));
+            let config = Config { link, identity, start: Start::Snapshot(Position(0)), topics };
+            let visit = || Client::spawn(config.clone(), Transports::WebSocket);
+            while !matches!(visit().next().await, Ok(Reading::Snapshot { .. })) {}
+        }
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async { timeout(Duration::from_secs(60), story).await }).unwrap();
+    assert_eq!(bob.snapshots(), []);
 }

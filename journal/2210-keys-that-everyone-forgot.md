@@ -1,0 +1,15 @@
+# A retry made a second event once many keys had been used
+
+**Found by** an independent model that tested clients, gateways and topics, for the same client. It was known for another visit, and an independent model that checked a recorded load against the promises showed that with three honest pages.
+
+**How it showed.** The event was at positions 1 and 70,002.
+
+**The cause.** The ledger voids a retry whose first round is behind its horizon. But a client forgot first rounds beyond 65,536 keys, and a new visit knew none.
+
+**The fix.** A client keeps the hash of every key that it has used. A page stores each key's first round for ten minutes, and a Rust program can give it to `recall_key`. A retry that cannot be judged is unknown.
+
+**The test** is `a_retry_makes_no_second_event_after_more_keys_than_the_world_remembers`, in `crates/client/tests/stories`.
+
+**The cost** is memory that grows with the keys, by an estimated 16 bytes each. A Bloom filter would bound that, but a false match would make a new key unusable for good.
+
+**Still open** is a retry from a run that has stored nothing. It would have to replay ten minutes of the world before its first keyed call.
