@@ -28,6 +28,7 @@ import pasts  # noqa: F401, for its trials
 import plants
 import power  # noqa: F401, for its trials
 import record
+import sessions  # noqa: F401, for its trial and checks
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
 import small_print  # noqa: F401, for its trials

@@ -1,0 +1,54 @@
+"""A game on a session. It makes moves until its input has a line, and prints what it is told as JSON."""
+
+import json
+import select
+import sys
+import zlib
+
+from murmuration_peer import Context, Game, Illegal, Peer, Session, move
+
+
+class Chain(Game):
+    """Its state is a checksum of every move and timer, which also decides whether a move is legal."""
+
+    def __init__(self) -> None:
+        self.digest = 0
+
+    @move
+    def add(self, ctx: Context, tag: str) -> None:
+        self.ring(ctx, tag)
+        if self.digest % 7 == 0:
+            raise Illegal("seven")
+        ctx.after(self.digest % 2000, self.ring, tag)
+        ctx.tell({"position": ctx.position, "digest": self.digest})
+
+    def ring(self, ctx: Context, tag: str) -> None:
+        self.digest = zlib.crc32(f"{tag} {ctx.account} {ctx.now}".encode(), self.digest)
+
+
+def say(kind: str, **fields: object) -> None:
+    print(json.dumps([kind, fields]), flush=True)
+
+
+world, data, listen, contacts, name = sys.argv[1:]
+peer = Peer(world, data, listen=listen, join=contacts.split(), no_port_mapping=True, follow_only=True)
+game, count = Session(peer, Chain), 0
+while True:
+    if select.select([sys.stdin], [], [], 0.02)[0]:
+        game.wait_until(lambda: game.is_ready and game.unsettled == 0)
+        is_done = True
+    else:
+        is_done, count = False, count + 1
+        game.moves.add(f"{name} {count}")
+        say("move_made", tag=f"{name} {count}")
+    for news in game.update():
+        if news.type == "told":
+            say("game_state", **news.value)
+        elif news.outcome is not None:
+            kind = "move_turn" if news.type == "move" else "move_outcome"
+            say(kind, tag=news.value[1], ok=news.outcome.ok, position=news.position)
+        elif news.cause == "desync":
+            say("game_desync", text=news.value)
+    if is_done:
+        peer.stop()
+        break
