@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `envelope`, `turns`, `bids`, `record`, `replica` | What every peer computes alike from the stream |
+//! | `envelope`, `turns`, `bids`, `accounts`, `record`, `replica` | What every peer computes alike from the stream |
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
 //! | `player` | One player's side of a game, on a member or on a client |
 //! | `engine`, `restore` | Keeping that in step with a member |
@@ -14,12 +14,13 @@
 //! | `client` | Keeping it in step with a client, without I/O |
 //! | `tentative`, `prediction` | Showing moves before they are final |
 //! | `host` | All that those ask of a game, in any language |
-//! | `rules`, `native`, `session` | A game in Rust |
+//! | `rules`, `native`, `probe`, `session` | A game in Rust |
 //! | [`shell`] | A game in another language |
 //! | `check` | The check for determinism |
 
 #![forbid(unsafe_code)]
 
+mod accounts;
 mod bids;
 mod check;
 mod client;
@@ -34,6 +35,8 @@ mod news;
 mod outbox;
 mod player;
 mod prediction;
+#[cfg(feature = "member")]
+mod probe;
 mod record;
 mod replica;
 #[cfg(feature = "member")]
@@ -48,6 +51,8 @@ pub mod shell;
 mod signal;
 #[cfg(feature = "member")]
 mod tentative;
+#[cfg(test)]
+mod tests;
 #[cfg(feature = "member")]
 mod topics;
 mod turns;
