@@ -11,3 +11,5 @@
 **The test** is `open_and_returning_clients_match_a_new_one_or_are_told_after_any_restored_backup`, in `crates/client/tests/stories`, with its twin for recoveries.
 
 **Why not fall back to the given link silently?** A host that is restored to before its guests joined looks just like a founder that shows a made-up history. The page is told, once.
+
+**The first cure still failed in Chromium.** Trustees vouch for no checkpoint until a world has its second, so a young restored world left nothing to go back to. The client now fetches the first checkpoint by the link's founding. The test is `a_link_with_a_lost_checkpoint_leads_into_a_world_that_has_only_its_first`.

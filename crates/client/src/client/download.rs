@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::types::codec::unpack;
+use murmuration_chain::types::codec::{prefix, unpack};
 use murmuration_chain::types::snapshot::PIECE_BYTES;
-use murmuration_chain::types::{CheckpointId, Hash, LedgerVersion, Malformed};
+use murmuration_chain::types::{CheckpointId, Founding, Hash, LedgerVersion, Malformed, Round};
 
 use super::reader::Trouble;
 use super::trust::Trust;
@@ -57,6 +57,13 @@ impl Download {
         (id, part, bytes): (CheckpointId, u16, Option<Bytes>),
         trust: &mut Trust,
     ) -> Result<Fetched, Trouble> {
+        // The first checkpoint goes by its founding, which is half of its hash.
+        if let (Round(0), 0, Some(outline)) = (id.round, part, &bytes)
+            && let hash = Hash::from(blake3::hash(outline))
+            && Founding(prefix(&hash)) == Founding(prefix(&id.hash))
+        {
+            self.parts[0].0 = hash;
+        }
         let is_new = match bytes.map(|it| self.take(part, it)) {
             Some(Ok(is_new)) => is_new,
             _ if trust.drop_checkpoint(id) => return Ok(Fetched::Nothing(Ok(()))),

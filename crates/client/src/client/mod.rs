@@ -298,7 +298,7 @@ impl Client {
         Link {
             gateways,
             mark,
-            checkpoint: self.hands.trust.checkpoints.last().copied(),
+            checkpoint: self.hands.trust.latest_checkpoint(),
             ..self.link.clone()
         }
     }

@@ -238,10 +238,7 @@ impl Reader for SomeTopics {
     }
 
     fn rewind(&mut self) {
-        // A snapshot is fetched by its hash, so no gateway can give one of another run.
-        if !matches!(self.stage, Stage::FetchingSnapshot(..)) {
-            self.restart(self.start);
-        }
+        self.restart(self.start);
     }
 
     fn on_move(&mut self, _: &Standing) {}

@@ -10,7 +10,7 @@ use murmuration_chain::ledger::Ledger;
 use murmuration_chain::topics::{SignedHead, Tip, TopicReader, Topics};
 use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{
-    CheckpointId, HistoryId, Malformed, Position, Round, Scheme, World,
+    CheckpointId, Hash, HistoryId, Malformed, Position, Round, Scheme, World,
 };
 
 use crate::wire::Object;
@@ -21,6 +21,8 @@ const LEAST_PAGE_BYTES: usize = 64 << 10;
 
 pub(super) struct Trust {
     world: World,
+    /// The world's first checkpoint. A link has only the first half of its hash, so the rest is zeros.
+    founding: CheckpointId,
     notary: Notary,
     /// The latest trustees that it knows, and themselves once it has seen them.
     pub pin: Pin,
@@ -40,7 +42,10 @@ pub(super) struct Trust {
 impl Trust {
     pub fn new(link: &Link, scheme: Scheme) -> Self {
         let pin = link.mark.map_or(Pin::Founding(link.founding), Pin::Trustees);
+        let mut hash = Hash::default();
+        hash[..link.founding.0.len()].copy_from_slice(&link.founding.0);
         Self {
+            founding: CheckpointId { round: Round(0), position: Position(0), hash },
             world: link.world.clone(),
             notary: Notary::new(link.world.id(), scheme),
             pin,
@@ -89,6 +94,10 @@ impl Trust {
         };
         self.checkpoints.retain(|it| stands(it) && is_later(it));
         self.checkpoints.splice(..0, signed.iter().copied());
+        // Trustees vouch for no checkpoint until the world has a second.
+        if page.end.is_some() && self.checkpoints.first().is_none_or(|it| it.round > Round(0)) {
+            self.checkpoints.insert(0, self.founding);
+        }
         self.sure_through = signed.last().map_or(Round(0), |it| it.round);
         (self.pin, self.trustees) = (Pin::Trustees(last.mark()), Some(last.clone()));
         self.descent.take_if(|_| page.end.is_some() || bytes.len() < LEAST_PAGE_BYTES);
@@ -103,6 +112,11 @@ impl Trust {
     ) -> Result<CheckpointId, Option<CheckpointId>> {
         let mut all = self.checkpoints.iter().copied().filter(|it| it.round >= least);
         all.clone().rfind(|it| it.position <= position).ok_or(all.next())
+    }
+
+    /// The checkpoint for a link.
+    pub fn latest_checkpoint(&self) -> Option<CheckpointId> {
+        self.checkpoints.last().copied().filter(|&it| it != self.founding)
     }
 
     pub fn sure_checkpoints(&self) -> impl Iterator<Item = CheckpointId> {
@@ -176,7 +190,7 @@ impl Trust {
         {
             (self.pin, self.trustees) = (Pin::Trustees(sitting.mark()), Some(sitting.clone()));
         }
-        if self.checkpoints.is_empty() || self.sure_through < ledger.checkpoint.0 {
+        if self.latest_checkpoint().is_none() || self.sure_through < ledger.checkpoint.0 {
             self.checkpoints.retain(|it| it.round > ledger.head);
             self.checkpoints.splice(..0, ledger.checkpoints());
             self.sure_through = ledger.checkpoint.0;

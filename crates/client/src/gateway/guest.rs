@@ -33,6 +33,7 @@ pub(super) struct Guest {
     pub source: Option<IpAddr>,
     /// Who it is, once it has said hello.
     pub player: Option<(PeerId, Option<Validity>)>,
+    pub has_pass: bool,
     pub frames: Frames,
     pub input: Bucket,
     pub drop_at: Time,
@@ -63,6 +64,7 @@ impl Guest {
         Self {
             source,
             player: None,
+            has_pass: false,
             frames: Frames::default(),
             input: Bucket::new(now, INPUT_BYTES_PER_S, Duration::from_secs(2)),
             drop_at: now + TIME_FOR_HELLO,

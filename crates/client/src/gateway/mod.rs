@@ -3,6 +3,7 @@
 //! | What a client could use up | Its own bound | The crowd's |
 //! |---|---|---|
 //! | Connections | 64 from one address, and 5 s to say hello | `MAX_CONNECTIONS`, in equal parts for each network |
+//! | Challenges | None while strangers are many, if its address has had one | 16 strangers a second, besides one from each address |
 //! | The uplink | An equal turn at what new rounds leave | The budget. No more clients follow than fit, in the same parts |
 //! | Memory | One message of 17 KiB coming in, and shared bytes going out | 48 MiB of rounds and objects |
 //! | The disk | An equal turn | Two reads at a time, and 16 MB/s |
@@ -16,7 +17,7 @@ mod interface;
 mod sending;
 mod store;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,9 @@ pub const MAX_FROM_ONE_ADDRESS: usize = 64;
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// How long it names the same other gateways, unless it hears of more. At 5% of churn a minute, under 1% go in that time.
 const REFERRALS_LIFE: Duration = Duration::from_secs(10);
+/// A *stranger* ends its connection without showing the pass, and its challenge has cost the uplink. Beyond so many in
+/// this time, their addresses get no more.
+const STRANGERS: (usize, Duration) = (32, Duration::from_secs(2));
 /// Their signatures take a fifth of a core.
 const HELLOS_PER_S: f64 = 2000.0;
 /// What a packet or a message counts as at least, against a client's rate.
@@ -90,6 +94,8 @@ pub struct Gateway {
     heads: Heads,
     last_block: Option<Arc<Block>>,
     guests: BTreeMap<ConnectionId, Guest>,
+    /// Since when it has counted strangers, how many there were, and their sources.
+    strangers: (Time, usize, BTreeSet<Option<IpAddr>>),
     /// Those who wait for objects or old rounds, in turn.
     queue: VecDeque<ConnectionId>,
     store: Store,
@@ -125,6 +131,7 @@ impl Gateway {
             heads: Heads::default(),
             last_block: None,
             guests: BTreeMap::new(),
+            strangers: (now, 0, BTreeSet::new()),
             queue: VecDeque::new(),
             store: Store::default(),
             reading: Vec::new(),
@@ -221,7 +228,8 @@ impl Gateway {
         self.now = now;
         let source = source_of(from);
         let neighbours = self.guests.values().filter(|it| source.is_some() && it.source == source);
-        let is_crowded = neighbours.count() >= MAX_FROM_ONE_ADDRESS;
+        let is_crowded = neighbours.count() >= MAX_FROM_ONE_ADDRESS
+            || (self.strangers.1 > STRANGERS.0 && self.strangers.2.contains(&source));
         let holders = self.guests.iter().map(|(&id, it)| (id, it.source, 1.0));
         if self.guests.len() >= MAX_CONNECTIONS
             && !is_crowded
@@ -247,7 +255,11 @@ impl Gateway {
 
     /// Says that a connection has ended.
     pub fn handle_closed(&mut self, id: ConnectionId) {
-        if self.guests.remove(&id).is_some_and(|it| it.is_queued) {
+        let Some(guest) = self.guests.remove(&id) else { return };
+        if !guest.has_pass {
+            self.strangers.1 += 1;
+            self.strangers.2.insert(guest.source);
+        } else if guest.is_queued {
             self.queue.retain(|&it| it != id);
         }
     }
@@ -375,7 +387,8 @@ impl Gateway {
         hello: &Hello,
         topics: Option<Topics>,
     ) -> Result<(), Refusal> {
-        if !hello.has_pass(&self.pass, &self.challenge(id)) {
+        self.guest(id).has_pass = hello.has_pass(&self.pass, &self.challenge(id));
+        if !self.guest(id).has_pass {
             return Err(Refusal::OtherWorld);
         } else if !self.hellos.covers(self.now, 1) {
             return Err(Refusal::Full);
@@ -435,6 +448,9 @@ impl Gateway {
         let Heads { delivered, signed } = &mut self.heads;
         signed.retain(|it| delivered.since(it.0) <= 2 * SIGNED_HEADS as u64);
         self.store.expire(now);
+        if now.since(self.strangers.0) >= STRANGERS.1 {
+            self.strangers = (now, 0, BTreeSet::new());
+        }
         // The newest followers go first, and at once: each has another gateway standing by.
         let (mut excess, mut going) = (self.demand() - KEPT_SHARE * self.uplink.per_s, Vec::new());
         for (&id, guest) in self.guests.iter().rev() {

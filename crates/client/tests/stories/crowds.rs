@@ -130,3 +130,21 @@ fn clients_settle_on_the_nearest_gateway_and_miss_nothing_on_the_way() {
     assert_eq!(town.players[whole].events(), town.houses[0].events);
     assert_eq!(town.players[of_ore].events(), town.events_of_ore());
 }
+
+#[test]
+fn a_stranger_who_connects_again_and_again_delays_no_client() {
+    let mut town = Town::of(1);
+    town.houses[0].budget = 125_000;
+    let player = town.join_from_the_beginning();
+    town.run(2.0);
+    let mut ids = (1 << 20..).map(ConnectionId);
+    for _ in 0..100 {
+        for id in ids.by_ref().take(1000) {
+            town.houses[0].gateway.handle_open(town.now, id, [10, 9, 9, 9].into());
+            town.houses[0].gateway.handle_closed(id);
+        }
+        town.chatter(0.1, 10);
+    }
+    town.run(1.0);
+    assert_eq!(town.players[player].events().len(), 100);
+}

@@ -9,7 +9,7 @@ use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
 use murmuration_client::wire::{Reply, frame};
-use murmuration_client::{Config, Start};
+use murmuration_client::{Bookmark, Config, Start};
 
 use crate::town::{Town, identity};
 
@@ -146,4 +146,18 @@ fn known_issue_a_retry_at_a_later_visit_gets_a_place_with_no_checksum() {
     });
     assert_eq!(places[0].position, places[1].position);
     assert!(places[0] == places[1], "the retry has another place");
+}
+
+/// A member refuses such a place as `checksum_needed`.
+#[test]
+#[should_panic(expected = "it reads on in another run")]
+fn known_issue_a_client_serves_a_place_with_no_checksum_after_a_restored_backup() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    town.chatter(1.0, 10);
+    town.restore(backup);
+    town.chatter(3.0, 20);
+    let player = town.join_for_ore(Start::After(Bookmark::new(Position(5), HistoryId(0))));
+    town.run(8.0);
+    assert!(town.players[player].events().is_empty(), "it reads on in another run");
 }

@@ -225,3 +225,34 @@ fn a_client_outwaits_a_gateway_that_is_cut_off_and_gives_nothing_up() {
     assert!(town.players[players[1]].events() == town.events_of_ore());
     assert!(town.players.iter().all(|it| it.ended.is_none() && it.gaps().is_empty()));
 }
+
+#[test]
+fn a_link_with_a_lost_checkpoint_leads_into_a_world_that_has_only_its_first() {
+    for members in [1, 3] {
+        let mut town = Town::of(members);
+        let backup = town.houses[0].log.clone();
+        town.houses[0].is_down = members > 1;
+        town.chatter(30.0, 16_000);
+        let mut link = town.link(members - 1);
+        link.gateways = town.link(0).gateways;
+        assert!(link.checkpoint.unwrap().round > Round(0));
+        if members > 1 {
+            town.recover();
+        } else {
+            town.restore(backup);
+        }
+        town.chatter(2.0, 10);
+        for topics in [None, Topics::new(ore()).ok()] {
+            for start in [Start::Snapshot(Position(0)), Start::Recent] {
+                town.join(Config {
+                    link: link.clone(),
+                    topics: topics.clone(),
+                    ..town.config(start)
+                });
+            }
+        }
+        assert_can_publish(&mut town, &[0, 1, 2, 3], &format!("{members} members"));
+        assert_eq!(town.players[0].events(), town.houses[0].events);
+        assert_eq!(town.players[2].events(), town.events_of_ore());
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use murmuration_client::TlsKey;
 use murmuration_client::gateway::{MAX_CONNECTIONS, MAX_FROM_ONE_ADDRESS, source_of, who_yields};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use socket2::{Domain, Socket, Type};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use wtransport::config::QuicTransportConfig;
@@ -24,6 +25,8 @@ const TIME_FOR_HANDSHAKE: Duration = Duration::from_secs(5);
 const UNVALIDATED_HANDSHAKES: usize = 16;
 /// How often a pair of ports is drawn, if the UDP port's number is taken for TCP.
 const TRIES: usize = 16;
+/// The standard library's.
+const BACKLOG: i32 = 128;
 
 /// A connection whose handshake is over.
 pub(super) struct Caller {
@@ -80,9 +83,21 @@ pub(super) struct Door(UdpSocket, TcpListener);
 
 impl Door {
     pub fn bind(addr: SocketAddr) -> io::Result<Self> {
+        // As for the member's port, 0.0.0.0 means IPv6 too. Chromium tries only the first address of a name.
+        let has_both =
+            addr.ip().is_unspecified() && UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+        let addr = if has_both { (Ipv6Addr::UNSPECIFIED, addr.port()).into() } else { addr };
+        let socket = |kind, addr: SocketAddr| {
+            let socket = Socket::new(Domain::for_address(addr), kind, None)?;
+            has_both.then(|| socket.set_only_v6(false)).transpose()?;
+            // A restart must not wait for the last run's connections. On Windows this would share the port.
+            socket.set_reuse_address(kind == Type::STREAM && !cfg!(windows))?;
+            socket.bind(&addr.into()).map(|()| socket)
+        };
         let bind = || {
-            let udp = UdpSocket::bind(addr)?;
-            TcpListener::bind(udp.local_addr()?).map(|tcp| Self(udp, tcp))
+            let udp = UdpSocket::from(socket(Type::DGRAM, addr)?);
+            let tcp = socket(Type::STREAM, udp.local_addr()?)?;
+            tcp.listen(BACKLOG).map(|()| Self(udp, tcp.into()))
         };
         (1..if addr.port() == 0 { TRIES } else { 1 })
             .fold(bind(), |door, _| door.or_else(|_| bind()))
@@ -233,4 +248,15 @@ async fn a_newcomer_takes_the_newest_place_of_the_address_that_has_most() {
     assert_eq!(held[1].hold(std::future::pending::<()>()).await, None);
     drop(held);
     assert_eq!(places.count(), 1);
+}
+
+#[cfg(test)]
+#[test]
+fn a_gateway_on_every_address_takes_ipv6_too() {
+    let door = Door::bind(([0; 4], 0).into()).unwrap();
+    let port = door.addr().unwrap().port();
+    for ip in ["127.0.0.1", "::1"].into_iter().filter(|&it| UdpSocket::bind((it, 0)).is_ok()) {
+        std::net::TcpStream::connect((ip, port)).unwrap();
+        assert!(UdpSocket::bind((ip, port)).is_err());
+    }
 }

@@ -76,6 +76,9 @@ pub(crate) fn bind(
     };
     let door = again.map_or_else(|| Door::bind(addr), Ok).map_err(failed)?;
     let port = door.addr().map_err(failed)?.port();
+    if let Some(last) = last.filter(|&it| it != port && addr.port() == 0) {
+        tracing::warn!(last, port, "the gateway's last port is taken; hand out new links");
+    }
     if last != Some(port) {
         write_whole(&file, format!("{port}\n").as_bytes(), true)?;
     }

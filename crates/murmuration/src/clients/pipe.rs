@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream::BoxStream;
@@ -22,6 +22,9 @@ const CHUNK_BYTES: usize = 16 << 10;
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 /// The last bytes of a connection, such as the reason for a refusal, have this long to leave.
 const LINGER: Duration = Duration::from_secs(1);
+
+/// Each ping is answered outside the gateway's budget, so a far end may send so many, and then one in this time.
+const PINGS: (u32, Duration) = (8, Duration::from_millis(500));
 
 /// What came on a connection: bytes, or else its end.
 pub(super) type Arrival = (ConnectionId, Option<Bytes>);
@@ -49,10 +52,14 @@ impl Pipe {
         let (sink, stream) = socket.split();
         let sink = sink.sink_map_err(drop).with(|bytes| future::ok(Message::Binary(bytes)));
         // A proxy's pings count as empty messages, which are charged for too.
-        let stream = stream.scan((), |(), message| {
+        let opened = Instant::now();
+        let stream = stream.scan(0u32, move |pings, message| {
             future::ready(match message {
                 Ok(Message::Binary(bytes)) => Some(bytes),
-                Ok(Message::Ping(_) | Message::Pong(_)) => Some(Bytes::new()),
+                Ok(Message::Ping(_) | Message::Pong(_)) => {
+                    *pings += 1;
+                    (PINGS.1 * pings.saturating_sub(PINGS.0) <= opened.elapsed()).then(Bytes::new)
+                }
                 _ => None,
             })
         });
@@ -149,4 +156,20 @@ impl Pump {
         tokio::select! { _ = work => {}, () = lingered => {} }
         _ = arrivals.send((id, None)).await;
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_flood_of_pings_ends_a_connection() {
+    use tokio_tungstenite::tungstenite::protocol::Role;
+
+    let (near, far) = tokio::io::duplex(1 << 20);
+    let pipe =
+        Pipe::of_web_socket(WebSocketStream::from_raw_socket(near, Role::Server, None).await);
+    let mut far = WebSocketStream::from_raw_socket(far, Role::Client, None).await;
+    for _ in 0..1000 {
+        far.send(Message::Ping(vec![0; 125].into())).await.unwrap();
+    }
+    far.send(Message::Close(None)).await.unwrap();
+    assert!((8..500).contains(&pipe.stream.count().await));
 }
