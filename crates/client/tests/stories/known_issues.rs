@@ -9,9 +9,9 @@ use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
 use murmuration_client::wire::{Reply, frame};
-use murmuration_client::{Config, Start};
+use murmuration_client::{Bookmark, Config, Start};
 
-use crate::town::{Town, identity, ore};
+use crate::town::{Town, identity};
 
 #[test]
 #[should_panic(expected = "the client follows a made-up history")]
@@ -111,18 +111,53 @@ fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine()
     assert!(heads <= 5, "it checks {heads} heads a second");
 }
 
-/// Two members that are leaving do the same, for a few seconds (journal 1882).
 #[test]
-#[should_panic(expected = "it has tried no third gateway")]
-fn known_issue_a_call_waits_while_both_gateways_serve_the_stream_and_carry_nothing() {
-    let mut town = Town::of(4);
-    let player = town.join_for_ore(Start::Recent);
-    town.chatter(15.0, 40);
-    town.houses.iter_mut().for_each(|it| it.censors = it.gateway.stats().connections > 0);
-    assert_eq!(town.houses.iter().filter(|it| it.censors).count(), 2);
-    let post = Post { topic: ore(), payload: "a bid".into() };
-    let ticket = town.players[player].client.publish(town.now, post, None).unwrap();
-    town.chatter(15.0, 40);
-    let answer = town.players[player].answers.get(&ticket);
-    assert!(matches!(answer, Some(Some(Ok(_)))), "it has tried no third gateway");
+#[should_panic(expected = "the last call has overtaken the first")]
+fn known_issue_a_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time()
+{
+    let mut town = Town::of(1);
+    let config = town.config(Start::Recent);
+    let tabs = [town.join(config.clone()), town.join(config)];
+    town.run(12.0);
+    let key = Some(&b"key"[..]);
+    for (tab, text, key) in
+        [(0, "first", None), (0, "both", key), (1, "both", key), (0, "last", None)]
+    {
+        town.houses[0].censors = text == "first";
+        town.players[tabs[tab]].client.publish(town.now, text.into(), key).unwrap();
+        town.run(if text == "first" { 0.2 } else { 0.01 });
+    }
+    town.run(10.0);
+    let texts = Vec::from_iter(town.houses[0].events.iter().map(|it| it.payload.clone()));
+    assert_eq!(texts.len(), 3);
+    assert!(texts[2] == "last", "the last call has overtaken the first");
+}
+
+#[test]
+#[should_panic(expected = "the retry has another place")]
+fn known_issue_a_retry_at_a_later_visit_gets_a_place_with_no_checksum() {
+    let mut town = Town::of(1);
+    let places = [(); 2].map(|()| {
+        let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
+        let client = &mut town.players[player].client;
+        let ticket = client.publish(town.now, "once".into(), Some(b"key")).unwrap();
+        town.chatter(20.0, 16_000);
+        town.players[player].answers[&ticket].unwrap().unwrap().place
+    });
+    assert_eq!(places[0].position, places[1].position);
+    assert!(places[0] == places[1], "the retry has another place");
+}
+
+/// A member refuses such a place as `checksum_needed`.
+#[test]
+#[should_panic(expected = "it reads on in another run")]
+fn known_issue_a_client_serves_a_place_with_no_checksum_after_a_restored_backup() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    town.chatter(1.0, 10);
+    town.restore(backup);
+    town.chatter(3.0, 20);
+    let player = town.join_for_ore(Start::After(Bookmark::new(Position(5), HistoryId(0))));
+    town.run(8.0);
+    assert!(town.players[player].events().is_empty(), "it reads on in another run");
 }
