@@ -6,7 +6,7 @@
 
 **Cause.** Each write deleted an older file as soon as its own was written, although a file counts only once the log lists it. The writes also went on after the directory was free. A second snapshot at one position overwrote the listed one in the same way.
 
-**Fix.** Changes of the store take turns. A file that is replaced only stops counting, and is deleted once the log has synced a list without it. A second snapshot at one position gets a second name. A stop closes the store before it frees the directory.
+**Fix.** Changes of the store take turns. A file that is replaced only stops counting, and is deleted once the log has synced a list without it. A second snapshot at one position has a second name until then. At first it kept that name, which broke a script that lists the folder. A stop closes the store before it frees the directory.
 
 **Cost.** Snapshots are written one at a time.
 

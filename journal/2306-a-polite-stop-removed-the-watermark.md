@@ -10,4 +10,6 @@
 
 **Cost.** One page of memory stays in use for each key until a reboot.
 
+**Limit.** A log from before its founder's first vote has no count, so no watermark shows it to be old. To call every such log old would also refuse a second migration of one folder.
+
 **Test.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy`.

@@ -355,6 +355,7 @@ fn the_first_ticket_does_not_undo_the_lasting_contacts_that_were_sealed_since() 
     until(|| {
         (Options::resume(dirs[1].path()).ok()?.world.lasting_contacts == sealed).then_some(())
     });
+    assert_eq!(bob.options_after_repair().world.lasting_contacts, sealed);
     answer(bob.leave()).unwrap();
     assert_eq!(join(&first, &dirs[1]).unwrap().world.lasting_contacts, sealed);
     let later = seal(vec![ann.status().contact.into()]);

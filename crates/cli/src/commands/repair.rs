@@ -15,8 +15,26 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
+        #[cfg(target_os = "linux")]
+        self.become_owner(output)?;
         let repaired = murmuration::repair(&self.data)?;
         Ok(output.print(&repaired, describe(repaired))?)
+    }
+
+    /// Has root go on as the directory's owner, who could not open the files that root would make.
+    #[cfg(target_os = "linux")]
+    fn become_owner(&self, output: Output) -> std::io::Result<()> {
+        use std::os::unix::fs::MetadataExt;
+        use std::os::unix::process::CommandExt;
+
+        let is_root = std::fs::metadata("/proc/self").is_ok_and(|it| it.uid() == 0);
+        let log = self.data.join("log").metadata().ok();
+        let Some(owner) = log.filter(|it| is_root && it.uid() != 0) else { return Ok(()) };
+        // A service's user may be unable to follow the path to its own directory.
+        std::env::set_current_dir(&self.data)?;
+        let mut again = std::process::Command::new("/proc/self/exe");
+        again.args(["repair", "--data", "."]).args(output.json.then_some("--json"));
+        Err(again.uid(owner.uid()).gid(owner.gid()).exec())
     }
 }
 

@@ -533,6 +533,7 @@ fn a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy() {
     for has_company in [false, true] {
         let world = World::new();
         let mut a = world.found("a");
+        crate::owner::accepted(&a, b"kept");
         a.process.signal("STOP");
         world.shell("cp -a a/log older && cp -a a/vote-key a/stamp . && ln a/stamp same");
         a.process.signal("CONT");

@@ -27,6 +27,7 @@ mod owner;
 mod places;
 mod refusals;
 mod reopening;
+mod repairs;
 mod roots;
 mod sleeping;
 mod snapshots;

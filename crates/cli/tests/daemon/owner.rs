@@ -203,7 +203,7 @@ fn a_client_from_a_history_that_the_world_does_not_hear_of_gets_an_error_of_its_
 }
 
 /// Two of three seal empty rounds that the owner then gives up, and one of those two is started again.
-fn return_past_a_recovery(world: &World, meanwhile: impl Fn(&Peer)) -> [Peer; 2] {
+pub fn return_past_a_recovery(world: &World, meanwhile: impl Fn(&Peer)) -> [Peer; 2] {
     let a = world.found("a");
     let [b, c] = world.join_all(["b", "c"], &a);
     accepted(&b, b"kept");

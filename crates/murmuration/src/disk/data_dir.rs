@@ -329,5 +329,6 @@ pub fn verify_log(data_dir: &Path) -> Result<LogSummary, StartError> {
     let writer = has_key.then(|| dir.writer()).transpose()?;
     let evidence = writer.map(|writer| Evidence::read(data_dir, writer)).transpose()?;
     let synced = evidence.and_then(|it| it.own).map(|stamp| stamp.progress);
-    Ok(log::verify(&mut dir.files(), writer, synced)?)
+    let is_being_cut = super::repair::is_unfinished(&dir)?;
+    Ok(log::verify(&mut dir.files(), writer, synced.filter(|_| !is_being_cut))?)
 }

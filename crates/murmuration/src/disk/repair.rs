@@ -43,7 +43,7 @@ struct Plan {
 /// It returns `None`, and changes nothing, unless the peer has heard that its history was given up.
 pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
     let dir = DataDir::existing(data_dir)?;
-    if !is_present(&dir.path().join(PLAN))? {
+    if !is_unfinished(&dir)? {
         let (mut log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
         let Some((branch, notes)) = rewind(&recovered) else { return Ok(None) };
         log.upgrade(true)?;
@@ -57,7 +57,13 @@ impl Node {
     pub fn options_after_repair(&self) -> Options {
         let mut options = self.options().clone();
         (options.found, options.trust_folder, options.trust, options.mark) = Default::default();
-        options.join.extend(self.ticket().contacts.into_iter().skip(1));
+        let ticket = self.ticket();
+        // The owner may have changed the lasting contacts since this run began.
+        options.world.lasting_contacts =
+            self.roots.borrow().lasting_contacts.clone().unwrap_or_default();
+        (options.world.has_owners_list, options.world.list_revision) =
+            (ticket.world.has_owners_list, ticket.world.list_revision);
+        options.join.extend(ticket.contacts.into_iter().skip(1));
         options
     }
 
@@ -129,9 +135,14 @@ fn warn_of_commands(block: &Block) -> bool {
     !commands.is_empty()
 }
 
+/// Whether a repair was interrupted. The log may then be half cut, until the next start.
+pub(crate) fn is_unfinished(dir: &DataDir) -> Result<bool, FileError> {
+    is_present(&dir.path().join(PLAN))
+}
+
 /// Carries out the plan, if there is one. Each step can be repeated.
 pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
-    if is_present(&dir.path().join(PLAN))? {
+    if is_unfinished(dir)? {
         // A log of another version or peer is refused before anything is changed.
         dir.open_log(Box::new(dir.files()), u64::MAX)?;
     }

@@ -8,7 +8,7 @@
 //! history is never used, whichever files were deleted, restored or copied in.
 //!
 //! No file is deleted or replaced until a synced list lacks it. So a second snapshot at one position has a part of its
-//! hash in its name.
+//! hash in its name until then.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -185,12 +185,23 @@ impl SnapshotStore {
         }
     }
 
-    /// Deletes the files that do not count. Call this once the log has synced the present list.
+    /// Deletes the files that do not count, and gives the others their usual names. Call this once the log has synced the present list.
     pub fn sweep(&self) {
         let Ok(_open) = self.while_open() else { return };
         let strays = std::mem::take(&mut *lock(&self.strays));
         // A leftover is found again at the next start.
         strays.into_iter().for_each(|stray| _ = fs::remove_file(stray.path));
+        let entries = lock(&self.entries).clone();
+        for entry in entries {
+            let usual = self.path(entry.position());
+            if entry.path != usual && fs::rename(&entry.path, &usual).is_ok() {
+                let mut entries = lock(&self.entries);
+                entries
+                    .iter_mut()
+                    .filter(|it| it.path == entry.path)
+                    .for_each(|it| it.path.clone_from(&usual));
+            }
+        }
     }
 
     /// Keeps a download for whoever asks next, in place of the last.
@@ -395,6 +406,10 @@ mod tests {
                 assert_eq!(positions(&store).len(), list.len());
                 assert_eq!(store.newest(..).unwrap().unwrap().bytes, newest);
             }
+            store.sweep();
+            assert_eq!(store.newest(..).unwrap().unwrap().bytes, "other");
+            assert!(store.path(other.position).exists());
+            assert_eq!(fs::read_dir(&dir).unwrap().count(), relisted.len());
         }
     }
 

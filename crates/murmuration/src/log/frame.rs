@@ -289,7 +289,7 @@ pub struct Place {
 }
 
 impl Place {
-    fn checksum(self, fields: &[u8]) -> u32 {
+    pub fn checksum(self, fields: &[u8]) -> u32 {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.salt);
         hasher.update(&self.offset.to_le_bytes());
         hasher.update(fields);

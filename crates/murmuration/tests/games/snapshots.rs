@@ -168,13 +168,13 @@ fn snapshots_that_are_being_written_at_a_stop_cost_no_confirmed_one() {
 }
 
 /// Ann's game is wrong at position 1, and the world is at 2.
-fn with_ann_in_a_desync(game: &Game) -> [Node; 3] {
+fn with_ann_in_a_desync(game: &Game, truth: &str) -> [Node; 3] {
     let (ann, bob) = game.two();
     let cat = game.enter("cat", Some(&ann));
     publish(&ann, &["a move"]);
     until(|| cat.status().position == Position(2));
-    for (node, state) in [(&ann, "wrong"), (&bob, "true"), (&cat, "true")] {
-        _ = answer(node.put_snapshot(Position(1), state));
+    for (node, state) in [(&ann, "wrong"), (&bob, truth), (&cat, truth)] {
+        _ = answer(node.put_snapshot(Position(1), state.to_owned()));
     }
     until(|| ann.status().desync.is_some_and(|it| it.is_settled));
     [ann, bob, cat]
@@ -183,11 +183,49 @@ fn with_ann_in_a_desync(game: &Game) -> [Node; 3] {
 #[test]
 fn a_wrong_snapshot_that_arrives_after_its_desync_has_ended_is_refused() {
     let game = Game::new(20);
-    let [ann, _bob, _cat] = with_ann_in_a_desync(&game);
+    let [ann, _bob, _cat] = with_ann_in_a_desync(&game, "true");
     let upload = ann.begin_snapshot();
     until(|| answer(ann.snapshot(Position(0))).unwrap().is_some());
     let late = answer(upload.finish(Position(2), "still wrong"));
     assert_eq!(late.map_err(|it| it.code()), Err(ErrorCode::Desync));
     assert_eq!(answer(ann.snapshot(Position(0))).unwrap().unwrap().bytes, "true");
     answer(ann.put_snapshot(Position(2), "true again")).unwrap();
+}
+
+/// Ann has recovered the world alone, after Bob had gone on for longer than his log.
+#[test]
+fn a_snapshot_that_a_repair_has_left_with_no_log_is_given_back_while_nobody_answers() {
+    let mut game = fast_world(20);
+    game.retention_bytes = 1 << 20;
+    let (ann, bob) = game.two();
+    answer(bob.put_snapshot(Position(1), "before")).unwrap();
+    ann.leave().wait().unwrap();
+    while bob.stats().log.retained_after <= Position(1) {
+        pass_checkpoint(&bob);
+    }
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    [&bob, &ann].into_iter().for_each(|node| node.stop().wait());
+    assert!(repair(&game.dir.path().join("bob")).unwrap().unwrap().needs_contact);
+    let bob = game.start("bob", Some(&ann));
+    assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "before");
+}
+
+#[test]
+fn a_call_for_a_snapshot_that_is_given_up_does_not_end_a_desync() {
+    let (_game, [ann, _bob, _cat]) = in_time(|| {
+        let game = Game::new(20);
+        let nodes = with_ann_in_a_desync(&game, &"true".repeat(1 << 20));
+        let (ann, fetched) = (&nodes[0], || nodes[0].status().counters.snapshots_fetched);
+        let mut call = ann.snapshot(Position(0));
+        until(|| ann.snapshot_progress().is_some() || call.try_take().is_some());
+        drop(call);
+        (fetched() == 0).then_some((game, nodes))
+    });
+    until(|| answer(ann.read_snapshot(Position(0))).unwrap().is_some());
+    let next = answer(ann.put_snapshot(Position(2), "still wrong"));
+    assert_eq!(next.map_err(|it| it.code()), Err(ErrorCode::Desync));
 }

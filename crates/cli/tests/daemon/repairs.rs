@@ -1,0 +1,92 @@
+//! Folders that the owner's recovery has left behind, and those that cannot come back.
+
+use std::fs;
+
+use crate::harness::{World, eventually};
+use crate::owner::{accepted, return_past_a_recovery, wait_for};
+
+/// A world with the stopped folder `b`, which needs a repair.
+fn with_an_overruled_folder() -> World {
+    let world = World::with("--round-ms 20");
+    let [_a, b] = return_past_a_recovery(&world, |b| accepted(b, b"given up"));
+    wait_for(&b, "state", "diverged");
+    world
+}
+
+#[test]
+fn a_log_whose_repair_was_interrupted_is_not_called_damaged() {
+    let world = with_an_overruled_folder();
+    fs::write(world.path("b/repair"), "the plan").unwrap();
+    let last = fs::read_dir(world.path("b/log")).unwrap().map(|it| it.unwrap().path()).max();
+    let last = fs::File::options().write(true).open(last.unwrap()).unwrap();
+    last.set_len(last.metadata().unwrap().len() / 2).unwrap();
+    world.succeeds("log verify --data b");
+    fs::remove_file(world.path("b/repair")).unwrap();
+    world.fails("log verify --data b", "more had been synced");
+}
+
+/// Only root can give the folder to another user.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_repair_leaves_every_file_to_the_folders_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    let world = with_an_overruled_folder();
+    let files = || {
+        let all = ["b", "b/log"].into_iter().flat_map(|it| fs::read_dir(world.path(it)).unwrap());
+        all.map(|it| it.unwrap().path()).chain([world.path("b")])
+    };
+    files().for_each(|path| _ = chown(path, Some(4321), Some(4321)));
+    let owner = world.path("b").metadata().unwrap().uid();
+    assert!(world.succeeds("repair --data b").contains("Dropped 1"));
+    assert!(files().all(|path| path.metadata().unwrap().uid() == owner));
+}
+
+#[test]
+#[should_panic(expected = "the ban still bars it")]
+fn known_issue_a_ban_that_a_recovery_gave_up_keeps_its_player_from_starting() {
+    let world = World::with("--round-ms 20");
+    let [a, _b] = return_past_a_recovery(&world, |b| {
+        let mut player =
+            world.start("player", &format!("--follow-only --join {}", b.contact)).live();
+        let key = world.succeeds("id --data player");
+        world.orders(&format!("world ban --world world --data b --player {key}"));
+        player.process.wait();
+    });
+    let run =
+        "run --world world --data player --api 127.0.0.1:0 --listen 127.0.0.1:0 --follow-only";
+    let mut command = world.command(&format!("{run} --join {}", a.contact));
+    let mut player =
+        crate::harness::Process(command.stderr(std::process::Stdio::null()).spawn().unwrap());
+    eventually("it hears of the recovery", || {
+        assert!(player.0.try_wait().unwrap().is_none(), "the ban still bars it");
+        let status = world.run("status --data player", b"");
+        status.unwrap_or_else(|it| it).contains("diverged").then_some(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "must vote")]
+fn known_issue_only_a_named_voters_identity_can_recover_its_world() {
+    let keys = World::new();
+    let host = keys.succeeds("id --data host");
+    let world = World::with(&format!("--round-ms 20 --voters {host}"));
+    fs::rename(keys.path("host"), world.path("host")).unwrap();
+    let host = world.found("host");
+    let guest = world.start("guest", &format!("--join {}", host.contact)).live();
+    drop(host);
+    wait_for(&guest, "state", "holding");
+    world.succeeds("world recover --world world --data guest --yes");
+}
+
+#[test]
+#[should_panic(expected = "a exited")]
+fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
+    let world = World::new();
+    accepted(&world.found("a"), b"intact");
+    let first = fs::read_dir(world.path("a/log")).unwrap().map(|it| it.unwrap().path()).min();
+    let mut bytes = fs::read(first.as_ref().unwrap()).unwrap();
+    bytes[100] ^= 1;
+    fs::write(first.unwrap(), bytes).unwrap();
+    world.start("a", "--trust-folder").live();
+}
