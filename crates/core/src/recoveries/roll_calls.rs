@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use crate::Barred;
 use crate::chain::change::Recovery;
+use crate::chain::gate::Barred;
 use crate::chain::histories::Histories;
 use crate::chain::ledger::Ledger;
 use crate::chain::recovery::Rejected;
