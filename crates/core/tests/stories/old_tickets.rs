@@ -337,3 +337,29 @@ fn a_ticket_works_although_its_issuer_answers_once_and_then_goes() {
         assert_eq!(village.phase(holder), Phase::Live, "step {step}: {}", village.reason(holder));
     }
 }
+
+/// A guest whose first ticket named several trustees gets in with the same log and the same friends.
+#[test]
+#[should_panic(expected = "the first ticket's guest waits")]
+fn known_issue_a_guest_of_the_hosts_first_ticket_comes_back_through_one_old_friend() {
+    for has_first_ticket in [false, true] {
+        let mut village = Village::of(1).listing(&[HOST]);
+        issue_ticket(&mut village, HOST, 2);
+        join(&mut village, 2, HOST);
+        village.run(5.0);
+        if !has_first_ticket {
+            issue_ticket(&mut village, HOST, 2);
+        }
+        leave(&mut village, [HOST, 2]);
+        village.lasting_contacts.clear();
+        join(&mut village, 3, 1);
+        village.outlive_retention(1);
+        village.lasting_contacts = vec![HOST];
+        village.start(2, HOST);
+        let (founding, owner) = (village.with(1, |peer, _| peer.founding()), village.world.owner);
+        village.with(2, |peer, _| peer.expect_founding(founding.unwrap(), Some(owner)));
+        village.run(90.0);
+        let who = if has_first_ticket { "the first" } else { "a later" };
+        assert!(village.phase(2) == Phase::Live, "{who} ticket's guest waits");
+    }
+}
