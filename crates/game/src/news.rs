@@ -17,8 +17,8 @@ pub enum Outcome {
     Taken,
     /// It changed nothing, for this reason.
     Illegal(String),
-    /// It was settled earlier, and the outcome is no longer known. That takes a restored backup of the
-    /// folder, or a power cut just after the outcome came.
+    /// It may have had its turn, and the world no longer knows, so it is not sent again. That takes an old copy of
+    /// the outbox, such as a restored backup, or one that stayed closed for many sessions of its key.
     Forgotten,
 }
 
@@ -91,6 +91,8 @@ pub enum News {
     Patched(u32),
     /// The state has been replaced by that at this position: a snapshot, or the world's beginning.
     Loaded(Position),
+    /// A snapshot could not be written, for this reason. The game goes on, and its log grows until one can.
+    Unsaved(String),
     /// The state is not up to date, for this reason and in these words. Moves wait in the outbox.
     Waiting(Wait, String),
     /// The state has caught up with the world, and moves are being sent.
