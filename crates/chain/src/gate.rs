@@ -232,15 +232,13 @@ impl Gate {
     ) -> Result<Option<Validity>, Barred> {
         let validity = self.verify(player, certificate.filter(|_| self.heeds_the_owner()))?;
         self.standing(player, validity)?;
-        if let Some(Validity { issued, .. }) = validity {
-            self.note_signed(issued);
-            self.note_certificate(issued);
-        }
+        validity.into_iter().for_each(|it| self.note_certificate(it.issued));
         Ok(validity)
     }
 
     /// A member or a client has used a certificate of this date.
     pub(crate) fn note_certificate(&mut self, issued: Date) {
+        self.note_signed(issued);
         if self.version >= LedgerVersion::V2 {
             self.latest_certificate = self.latest_certificate.max(issued);
         }

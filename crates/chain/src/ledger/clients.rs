@@ -78,7 +78,9 @@ impl Ledger {
                 || self.is_in_turn(event))
             && self.clients.charge(client, event.bytes.len() as u64, self.limits.usage())
             && new.insert(own);
-        if let Some(certificate) = event.certificate.filter(|_| counts) {
+        if let Some(certificate) = event.certificate.filter(|_| counts)
+            && self.version() >= LedgerVersion::V2
+        {
             self.gate.note_certificate(certificate.validity.issued);
         }
         counts

@@ -164,6 +164,24 @@ fn the_owner_bans_a_client_makes_all_read_only_or_asks_for_certificates() {
 }
 
 #[test]
+fn a_clients_new_certificate_moves_the_date_of_a_world_that_has_stood_still() {
+    let day = Duration::from_secs(24 * 3600);
+    let mut village = crate::owner::certified(&[90 * day]);
+    let publish = |village: &mut Village, index, issued| {
+        let (client, owner) = (identity(index), identity(OWNER));
+        let certificate = Certificate::sign(&village.world, &owner, client.id(), issued, day);
+        let key = (Key::Fresh(village.now.0), None);
+        let event = sign(village, &client.with_certificate(Some(certificate)), key, "a bid");
+        carry(village, 0, &event).map(|it| it.is_some())
+    };
+    assert_eq!(publish(&mut village, CLIENT, NOW), Ok(true));
+    village.with(0, |peer, _| peer.set_date(NOW + 10 * day));
+    assert_eq!(publish(&mut village, CLIENT + 1, NOW + 10 * day), Ok(true));
+    village.run(15.0);
+    assert_eq!(publish(&mut village, CLIENT, NOW), Err(Void::Barred(Barred::Expired).into()));
+}
+
+#[test]
 fn a_client_that_floods_its_gateway_takes_nothing_from_a_light_one_or_from_the_gateways_game() {
     let mut village = Village::with_settings(3, |it| it.world.publisher_bytes_per_s = 64 << 10);
     let (mut keys, mut taken) = ((0..).map(Key::Fresh), 0);

@@ -65,6 +65,7 @@ pub struct Backoff<Hasher> {
     hasher: Hasher,
     recent: HashMap<u64, Record>,
     older: HashMap<u64, Record>,
+    has_had_an_answer: bool,
 }
 
 impl<Hasher: BuildHasher> Backoff<Hasher> {
@@ -108,6 +109,10 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
 
     /// Notes that the holder of the key has proved to be there.
     pub fn answered(&mut self, target: Target) {
+        // The network may have been down since the start. This allows no more knocks than one restart would.
+        if !std::mem::replace(&mut self.has_had_an_answer, true) {
+            (self.recent, self.older) = Default::default();
+        }
         let answered = Record { has_answered: true, ..Record::default() };
         self.put(target.host, answered);
         self.put(target.key_at_port, answered);
@@ -134,5 +139,38 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
             self.older = std::mem::take(&mut self.recent);
         }
         self.recent.insert(name, record);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::RandomState;
+
+    use super::*;
+
+    /// A peer knocks at two members in vain for five minutes, and the first then answers. Says whether it may
+    /// knock at the second within a second.
+    fn is_quick_after_an_outage(has_a_local_link: bool) -> bool {
+        let (mut backoff, start) = (Backoff::<RandomState>::default(), Instant::now());
+        let [local, first, second] = [0, 1, 2].map(|it| backoff.target(it, 1, it, false));
+        if has_a_local_link {
+            backoff.answered(local);
+        }
+        for now in (0..300).map(|it| start + Duration::from_secs(it)) {
+            [first, second].into_iter().for_each(|it| _ = backoff.allows(now, it));
+        }
+        backoff.answered(first);
+        backoff.allows(start + Duration::from_secs(301), second)
+    }
+
+    #[test]
+    fn a_peer_that_started_in_an_outage_knocks_everywhere_again_at_its_first_answer() {
+        assert!(is_quick_after_an_outage(false));
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits")]
+    fn known_issue_so_does_one_that_had_a_link_on_its_own_network_during_the_outage() {
+        assert!(is_quick_after_an_outage(true), "it waits");
     }
 }
