@@ -975,9 +975,8 @@ components:
         retry_after_ms: { $ref: "#/components/schemas/Count" }
         cause: { type: string, description: "With `stopped`, the code of what stopped the peer." }
         stands: { $ref: "#/components/schemas/Position" }
-        through: { $ref: "#/components/schemas/Position" }
         generation: { $ref: "#/components/schemas/Generation" }
-        certified_ms: { type: integer, description: "With a ban's `bad_request`, the date of a certificate that it would not void, in milliseconds since 1970." }
+        through: { type: integer, minimum: 0, description: "With `lost`, the position from which on a snapshot makes up for it. With a ban's `bad_request`, the date through which it must be signed, in milliseconds since 1970." }
 
     Receipt:
       type: object

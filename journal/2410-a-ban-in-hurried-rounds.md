@@ -1,6 +1,6 @@
-# 2410. A ban in hurried rounds cut a seat off that was still needed
+# 2410. A ban in hurried rounds could cut a seat off that was still needed
 
-**How it showed.** An independent model that checked a recorded load against the promises found it, on real daemons. One of three friends quit, the owner banned another just then, and the world held.
+**How it showed.** An independent model that checked a recorded load against the promises suspected it from the code, and did not hit the moment in 46 tries on real daemons. If one of three friends quits and the owner bans another just then, the world would hold.
 
 **Cause.** Links go by the date of the milestone before last, and the date stands still in rounds that clocks jump over. A milestone from before the ban could thus have the ban's date.
 

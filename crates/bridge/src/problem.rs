@@ -27,15 +27,13 @@ pub struct Problem {
     /// With `given_up`, the last position that stands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stands: Option<u64>,
-    /// With `lost`, the position from which on a snapshot makes up for it.
+    /// With `lost`, the position from which on a snapshot makes up for it. With a ban's `bad_request`, the date
+    /// through which it must be signed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub through: Option<u64>,
     /// With a cursor's `not_found`, what the commit that creates it must name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<u32>,
-    /// With a ban's `bad_request`, the date of a certificate that it would not void.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub certified_ms: Option<u64>,
 }
 
 impl Problem {
@@ -49,7 +47,6 @@ impl Problem {
             stands: None,
             through: None,
             generation: None,
-            certified_ms: None,
         }
     }
 
@@ -115,7 +112,7 @@ impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
         match error {
             CommandError::Rejected(murmuration::Rejected::CertifiedLater(date)) => {
-                Self { certified_ms: Some(date.0), ..Self::of(error) }
+                Self { through: Some(date.0), ..Self::of(error) }
             }
             _ => Self::of(error),
         }

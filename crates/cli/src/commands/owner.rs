@@ -118,7 +118,7 @@ impl Revoke {
         }
         let client = self.peer.client()?;
         match client.enact(&command).await {
-            Err(ClientError::Api { problem: Problem { certified_ms: Some(date), .. }, .. }) => {
+            Err(ClientError::Api { problem: Problem { through: Some(date), .. }, .. }) => {
                 client.enact(&sign(date)).await?;
                 eprintln!(
                     "A certificate was signed on a clock that was ahead. Only one that is dated after it, \
