@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use murmuration_core::{Cause, Peer, Record, Time, rewind};
+use murmuration_core::{Cause, Peer, Time};
 
 use crate::owner::begin_recovery;
 use crate::village::{Village, identity};
@@ -59,19 +59,6 @@ impl Friends {
         friends.iter().for_each(|&it| self.village.cut_power(it));
     }
 
-    /// Does what the game layer does with a peer whose last rounds a recovery has given up.
-    fn repair(&mut self, friend: usize, via: usize) {
-        let house = &mut self.village.houses[friend];
-        let last = house.disk.iter().rposition(|it| matches!(it, Record::Checkpoint(_))).unwrap();
-        let Some((branch, notes)) = rewind(&house.disk[last..]) else { return };
-        let is_past =
-            |it: &Record| matches!(it, Record::Block(block) if block.round() > branch.round);
-        house.disk.splice(house.disk.iter().position(is_past).unwrap().., notes);
-        house.events.retain(|it| it.position <= branch.position);
-        self.village.cut_power(friend);
-        self.village.start(friend, via);
-    }
-
     fn reason(&mut self, friend: usize) -> String {
         let status = self.village.with(friend, |peer, now| peer.status(now));
         format!("{friend} at round {}: {}", status.round, status.reason)
@@ -82,7 +69,7 @@ impl Friends {
             village.with(it, |peer, now| peer.state(now)).1 == Cause::Publishing
         };
         self.village.run(5.0);
-        friends.iter().for_each(|&it| self.repair(it, friends[0]));
+        friends.iter().for_each(|&it| self.village.repair(it, friends[0]));
         self.within(60, |village| {
             friends.iter().all(|&it| sits(village, it))
                 && friends.iter().all(|&it| village.accepts(it, "a move"))
