@@ -147,6 +147,9 @@ def only_if_broadcast(f):
         f.ids[call["peer"], call["run"]] == it["broadcaster"] and call["t0"] < it["t"] for call in f["showdown"]
     )
     for event in (it for it in f["item"] if it["type"] == "event" and not is_own(it)):
+        # A session wraps its moves itself, and P63 judges those.
+        if event["tag"].startswith("envelope ") and any(it["id"] == event["broadcaster"] for it in f["session"]):
+            continue
         is_source = lambda call: (
             call["t0"] < event["t"]
             and call["crc"] == event["crc"]

@@ -325,6 +325,8 @@ class Clients:
                     item["tag"] = payload[:40].partition(b" ")[0].decode(errors="replace")
                     if payload.startswith(b"\xffshowdown"):  # A peer makes these itself, and may repeat one.
                         item["tag"] = f"showdown {item['id']}"
+                    elif payload.startswith(b"\xfe\x01"):
+                        item["tag"] = f"envelope {item['id']}"
                     item["crc"] = zlib.crc32(payload)
                 row = self.write("item", reading=reading, **item)
                 if "history" in row or row.get("reason") == "given_up" or row["type"] == "desync":

@@ -21,7 +21,7 @@ PLAY_S = 90
 
 
 class Player(Peer):
-    """A game with a peer inside it, which only follows."""
+    """A game with a peer inside it."""
 
     process: Any
 
@@ -85,7 +85,7 @@ async def sessions(w: World) -> None:
     daemons = await w.found(5)
     players = [Player(w, 50 + number).suffer(w, env) for number in range(3)]
     await asyncio.gather(harry(w, daemons, PLAY_S, at_once=1), *players)
-    if not any(it.status.get("sealed_snapshot") for it in daemons):
+    if not (await daemons[0].api.request("GET", "/v1/status")).json["sealed_snapshot"]:
         raise Misfire("no snapshot was sealed")
 
 

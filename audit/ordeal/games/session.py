@@ -31,8 +31,9 @@ def say(kind: str, **fields: object) -> None:
 
 
 world, data, listen, contacts, name = sys.argv[1:]
-peer = Peer(world, data, listen=listen, join=contacts.split(), no_port_mapping=True, follow_only=True)
+peer = Peer(world, data, listen=listen, join=contacts.split(), no_port_mapping=True)
 game, count = Session(peer, Chain), 0
+say("session", id=peer.id)
 while True:
     if select.select([sys.stdin], [], [], 0.02)[0]:
         game.wait_until(lambda: game.is_ready and game.unsettled == 0)
@@ -44,7 +45,7 @@ while True:
     for news in game.update():
         if news.type == "told":
             say("game_state", **news.value)
-        elif news.outcome is not None:
+        elif news.outcome is not None and isinstance(news.value, list):
             kind = "move_turn" if news.type == "move" else "move_outcome"
             say(kind, tag=news.value[1], ok=news.outcome.ok, position=news.position)
         elif news.cause == "desync":

@@ -46,8 +46,8 @@ pub(crate) trait Host {
 
     fn save(&mut self) -> Result<Vec<u8>, GameError>;
 
-    /// Saves the state, which is of this version, at a position where every game does.
-    fn snapshot(&mut self, _version: u32) -> Result<Vec<u8>, GameError> {
+    /// Saves the state at a position where every game does.
+    fn snapshot(&mut self) -> Result<Vec<u8>, GameError> {
         self.save()
     }
 

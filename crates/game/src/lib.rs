@@ -14,7 +14,7 @@
 //! | `client` | Keeping it in step with a client, without I/O |
 //! | `tentative`, `prediction` | Showing moves before they are final |
 //! | `host` | All that those ask of a game, in any language |
-//! | `rules`, `native`, `probe`, `session` | A game in Rust |
+//! | `rules`, `native`, `saving`, `probe`, `session` | A game in Rust |
 //! | [`shell`] | A game in another language |
 //! | `check` | The check for determinism |
 
@@ -35,13 +35,13 @@ mod news;
 mod outbox;
 mod player;
 mod prediction;
-#[cfg(feature = "member")]
 mod probe;
 mod record;
 mod replica;
 #[cfg(feature = "member")]
 mod restore;
 mod rules;
+mod saving;
 #[cfg(feature = "member")]
 mod sender;
 #[cfg(feature = "member")]

@@ -1,9 +1,12 @@
 //! Hosts a game in Rust. It undoes a rule that panics by bringing an older copy of the state up to date.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::host::{Call, Host, Occasion, Refusal};
+use crate::probe::suits_postcard;
+use crate::saving::to_cbor;
 use crate::{GameError, Versions};
 
 /// The spare copy is at most this many rules behind.
@@ -18,6 +21,8 @@ pub(crate) struct Native<G> {
     spare: (G, Trail),
     /// The state with the guesses of its trail.
     pub guessed: Option<(G, Trail)>,
+    /// For each version that has been saved.
+    suits_postcard: BTreeMap<u32, bool>,
 }
 
 fn attempt(state: &mut impl Versions, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
@@ -37,7 +42,12 @@ impl<G: Versions> Native<G> {
     pub fn new(version: u32, saved: Option<&[u8]>) -> Result<Self, GameError> {
         let unreadable = |error| GameError::Broken(format!("cannot load its state: {error}"));
         let state = G::load(version, saved).map_err(unreadable)?;
-        Ok(Self { spare: (state.clone(), Trail::new()), state, guessed: None })
+        Ok(Self {
+            spare: (state.clone(), Trail::new()),
+            state,
+            guessed: None,
+            suits_postcard: BTreeMap::new(),
+        })
     }
 }
 
@@ -47,18 +57,27 @@ impl<G: Versions> Host for Native<G> {
     }
 
     fn load(&mut self, version: u32, saved: Option<&[u8]>) -> Result<(), GameError> {
-        Self::new(version, saved).map(|loaded| *self = loaded)
+        let loaded = Self::new(version, saved)?;
+        *self = Self { suits_postcard: std::mem::take(&mut self.suits_postcard), ..loaded };
+        Ok(())
     }
 
     fn save(&mut self) -> Result<Vec<u8>, GameError> {
-        postcard::to_stdvec(&self.state)
+        let version = self.state.rules_version();
+        let suits =
+            *self.suits_postcard.entry(version).or_insert_with(|| suits_postcard::<G>(version));
+        let compact = suits.then(|| postcard::to_stdvec(&self.state).ok()).flatten();
+        // The probe may have missed a part of the type.
+        compact
+            .filter(|it| G::load(version, Some(it)).is_ok())
+            .map_or_else(|| to_cbor(&self.state), Ok)
             .map_err(|error| GameError::Broken(format!("cannot save its state: {error}")))
     }
 
     /// It goes on from the saved bytes, as a game that starts here will. Serde lets a type leave things out.
-    fn snapshot(&mut self, version: u32) -> Result<Vec<u8>, GameError> {
+    fn snapshot(&mut self) -> Result<Vec<u8>, GameError> {
         let saved = self.save()?;
-        self.load(version, Some(&saved))?;
+        self.load(self.state.rules_version(), Some(&saved))?;
         Ok(saved)
     }
 

@@ -1,4 +1,5 @@
-//! Finds the parts of a Rust state's type that postcard writes and cannot read, before any rule has stored one.
+//! Finds the parts of a Rust state's type that postcard writes and cannot read. Loading the state itself is not
+//! enough, since bytes that lack a field can pass for another value.
 //!
 //! In postcard, zeros are the empty collections, the `None`s and the first variants. So raising one byte of a sample
 //! gives another with one more part of the type in it, whose bytes can be raised in turn.
@@ -8,7 +9,7 @@ use std::panic::catch_unwind;
 
 use postcard::Error;
 
-use crate::{GameError, Versions};
+use crate::Versions;
 
 /// Zeros for the first sample, and a quarter as many for each new part. This bounds a recursive type's depth.
 const ROOM_BYTES: usize = 512;
@@ -18,7 +19,13 @@ const MAX_SAMPLES: usize = 512;
 const NO_VARIANT: u8 = 127;
 
 /// It cannot see past a type that refuses zeros, such as `NonZeroU32`.
-pub(crate) fn check_types<G: Versions>(version: u32) -> Result<(), GameError> {
+pub(crate) fn suits_postcard<G: Versions>(version: u32) -> bool {
+    explore::<G>(version).is_ok()
+}
+
+struct Unreadable;
+
+fn explore<G: Versions>(version: u32) -> Result<(), Unreadable> {
     let first = sample::<G>(version, &[0; ROOM_BYTES])?;
     let mut samples = VecDeque::from_iter(first.map(|it| (0..it.len(), it)));
     for _ in 0..MAX_SAMPLES {
@@ -42,20 +49,18 @@ pub(crate) fn check_types<G: Versions>(version: u32) -> Result<(), GameError> {
 }
 
 /// The saved form of the state that these bytes begin with, if they begin with one.
-fn sample<G: Versions>(version: u32, bytes: &[u8]) -> Result<postcard::Result<Vec<u8>>, GameError> {
-    let unreadable = |cause| {
-        GameError::Broken(format!("has a state that could be saved and not loaded, since {cause}"))
-    };
+fn sample<G: Versions>(
+    version: u32,
+    bytes: &[u8],
+) -> Result<postcard::Result<Vec<u8>>, Unreadable> {
     // A type's own code may not expect such values.
     let saved = catch_unwind(|| postcard::to_stdvec(&G::load(version, Some(bytes))?));
     match saved.unwrap_or(Err(Error::SerdeSerCustom)) {
-        Err(Error::WontImplement) => Err(unreadable(
-            "a type in it has serde's `tag`, `untagged` or `flatten`, or is JSON; store a plain enum or struct",
-        )),
+        Err(Error::WontImplement) => Err(Unreadable),
         Ok(saved)
             if matches!(G::load(version, Some(&saved)), Err(Error::DeserializeUnexpectedEnd)) =>
         {
-            Err(unreadable("a field in it is left out; remove `skip_serializing_if`"))
+            Err(Unreadable)
         }
         saved => Ok(saved),
     }

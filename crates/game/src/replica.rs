@@ -350,7 +350,7 @@ impl Replica {
 
     fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
         if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
-            self.snapshot = Some(self.record.snapshot(&host.snapshot(self.record.version)?));
+            self.snapshot = Some(self.record.snapshot(&host.snapshot()?));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::host::{Call, Occasion, Refusal};
+use crate::saving::{load_state, load_timer, save_timer};
 use crate::{Context, Illegal};
 
 /// A game's whole state, and its rules.
@@ -68,6 +69,8 @@ pub trait Versions: Clone + Serialize {
     #[doc(hidden)]
     fn load(version: u32, saved: Option<&[u8]>) -> postcard::Result<Self>;
     #[doc(hidden)]
+    fn rules_version(&self) -> u32;
+    #[doc(hidden)]
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal>;
     /// The state, once the world plays by the last version.
     fn newest(&self) -> Option<&Self::Newest>;
@@ -80,12 +83,7 @@ fn with_context<T: Serialize + DeserializeOwned, U>(
 ) -> U {
     let mut ctx = at.fresh();
     let result = rule(&mut ctx);
-    let json = |timer| {
-        let json = serde_json::to_vec(&timer).expect("a timer has JSON");
-        serde_json::from_slice::<T>(&json)
-            .expect("a timer's JSON can be read, so it has no infinity or NaN");
-        json.into()
-    };
+    let json = |timer| save_timer(&timer).expect("a timer can be saved and loaded").into();
     at.timers.extend(ctx.timers.into_iter().map(|(wish, timer)| (wish, json(timer))));
     at.told = ctx.told;
     result
@@ -97,7 +95,7 @@ impl<R: Rules> Versions for R {
     const ALL: RangeInclusive<u32> = R::VERSION..=R::VERSION;
 
     fn load(_: u32, saved: Option<&[u8]>) -> postcard::Result<Self> {
-        saved.map_or_else(|| Ok(Self::default()), postcard::from_bytes)
+        saved.map_or_else(|| Ok(Self::default()), load_state)
     }
 
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
@@ -109,9 +107,7 @@ impl<R: Rules> Versions for R {
                     self.check(ctx, &action).map_err(|it| Refusal::Illegal(it.0))?;
                     self.apply(ctx, action);
                 }
-                Call::Timer(json) => {
-                    self.timer(ctx, serde_json::from_slice(json).map_err(malformed)?)
-                }
+                Call::Timer(json) => self.timer(ctx, load_timer(json).ok_or(Refusal::Malformed)?),
                 Call::Start => self.start(ctx),
                 Call::Joined => self.joined(ctx),
                 Call::Left => self.left(ctx),
@@ -121,6 +117,10 @@ impl<R: Rules> Versions for R {
             }
             Ok(())
         })
+    }
+
+    fn rules_version(&self) -> u32 {
+        R::VERSION
     }
 
     fn newest(&self) -> Option<&R> {
@@ -157,6 +157,10 @@ impl<Old: Versions, New: Patch<Old::Newest>> Versions for Patched<Old, New> {
             },
             Self::New(new) => new.run(at, call),
         }
+    }
+
+    fn rules_version(&self) -> u32 {
+        if let Self::Old(old) = self { old.rules_version() } else { New::VERSION }
     }
 
     fn newest(&self) -> Option<&New> {

@@ -7,7 +7,6 @@ use murmuration::{Node, OwnerKey, Position};
 use crate::engine::{Engine, SLICE};
 use crate::host::Host;
 use crate::native::Native;
-use crate::probe::check_types;
 use crate::{GameError, MoveId, News, Versions};
 
 /// One player's copy of a game.
@@ -24,8 +23,7 @@ impl<G: Versions> Session<G> {
     pub fn new(node: Node) -> Result<Self, GameError> {
         let mut host = Native::new(*G::ALL.start(), None)?;
         // A state that cannot be stored should fail now, and not at the first snapshot.
-        G::ALL.into_iter().try_for_each(check_types::<G>)?;
-        host.snapshot(*G::ALL.start())?;
+        host.snapshot()?;
         Ok(Self { engine: Engine::new(node, None, Vec::new())?, host })
     }
 

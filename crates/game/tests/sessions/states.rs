@@ -1,4 +1,4 @@
-//! A running state in Rust is what its snapshot would load, or else it is refused early.
+//! A running state in Rust is what its snapshot would load.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -92,45 +92,56 @@ fn a_migration_sees_and_leaves_only_what_is_saved() {
 }
 
 #[test]
-fn a_rule_whose_timer_could_never_fire_is_undone() {
-    let script = Script::<Keeper<u8>>::default().play(player("ann"), &(1, 0.0));
-    let checked = check_determinism(&script).unwrap();
-    assert!(matches!(checked.outcomes[..], [Outcome::Illegal(_)]) && checked.state.kept.is_empty());
+fn a_timer_that_holds_infinity_fires() {
+    let world = World::new();
+    let mut ann = world.start::<Keeper<u8>>("ann", None);
+    ann.game.play(&(1, 0.0)).unwrap();
+    until!(ann => ann.game.state().kept.contains_key(""));
+}
+
+/// A game keeps the value through a snapshot.
+fn survives<T: Clone + Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+    let script = Script::<Keeper<T>>::default().play(player("ann"), &(value.clone(), 1.0));
+    let state = check_determinism(&script.wait(Duration::ZERO)).unwrap().state;
+    assert_eq!(Vec::from_iter(state.kept.into_values()), [[(value, 0)]]);
 }
 
 #[test]
-fn a_type_that_could_be_saved_and_not_loaded_is_refused_when_the_session_opens() {
-    #[derive(Clone, Serialize, Deserialize)]
+fn a_state_that_postcard_cannot_read_back_is_saved_all_the_same() {
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]
     enum Tagged {
         Buy { plot: u32 },
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     struct Sparse {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         name: Option<String>,
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     enum Tree<T> {
         Leaf(u8),
         Fork(Box<Self>, Box<Self>),
         Fruit(Option<Vec<T>>),
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     enum Endless {
         More(Box<Self>),
         End,
     }
 
-    let world = World::new();
-    let node = murmuration::Node::start(world.options("ann", None)).unwrap();
-    let refusals = [
-        Session::<Keeper<Tagged>>::new(node.clone()).err(),
-        Session::<Keeper<Tree<Tagged>>>::new(node.clone()).err(),
-        Session::<Keeper<Tree<Sparse>>>::new(node.clone()).err(),
-        Session::<Keeper<serde_json::Value>>::new(node.clone()).err(),
-    ];
-    assert!(refusals.iter().all(|it| matches!(it, Some(GameError::Broken(_)))), "{refusals:?}");
-    Session::<Keeper<(Tree<String>, char)>>::new(node.clone()).unwrap();
-    Session::<Keeper<Tree<Endless>>>::new(node).unwrap();
+    survives(Tree::Fruit(Some(vec![Tagged::Buy { plot: 7 }])));
+    survives((std::num::NonZeroU8::MIN, Tagged::Buy { plot: 7 }));
+    // Without its first field, this reads as another value.
+    survives(Tree::Fruit(Some(vec![(
+        Sparse { name: None },
+        1u8,
+        0u8,
+        0u8,
+        0u8,
+        0u8,
+        vec![0u8; 9],
+    )])));
+    survives(serde_json::json!({"a": [1, null]}));
+    survives(Endless::More(Endless::End.into()));
 }
