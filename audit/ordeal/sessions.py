@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 from subprocess import PIPE
@@ -96,7 +97,11 @@ def run_of(tag: str) -> str:
 def one_turn(f: Facts) -> Iterator[str]:
     turns, outcomes = group(f["move_turn"], "tag"), group(f["move_outcome"], "tag")
     undone = {it["name"] for it in f["run_undone"]}
+    counts = Counter(run_of(it["tag"]) for it in f["move_made"])
     for tag, rows in turns.items():
+        # A kill can fall between a move and the report of it.
+        if int(tag.rpartition(" ")[2]) > counts[run_of(tag)] + 1:
+            yield f"nobody made move {tag}"
         if len(seen := {(it["position"], it["ok"]) for it in rows}) > 1:
             yield f"move {tag} had the turns {sorted(seen)}"
     for tag in (it["tag"] for it in f["move_made"] if run_of(it["tag"]) not in undone):

@@ -170,3 +170,15 @@ fn a_snapshot_of_the_second_edition_is_pinned() {
     assert!(snapshot.starts_with(b"murmuration game 1\n\xff\xff\xff\xff\x0f"));
     assert_eq!((snapshot.len(), crc32fast::hash(&snapshot)), (430, 2_665_742_788));
 }
+
+#[test]
+#[should_panic(expected = "an earlier release has another snapshot")]
+fn known_issue_a_cheater_begins_the_second_edition_before_the_world_has_moved() {
+    let mut game = Room::new().0;
+    game.player.ledger_version = LedgerVersion::V1;
+    game.apply(PeerId([1; 32]), 0, crate::envelope::mark(b"\xffshowdown"));
+    assert!(
+        !game.player.replica.record.is_second_edition,
+        "an earlier release has another snapshot"
+    );
+}

@@ -160,9 +160,19 @@ fn no_copy_of_an_outbox_doubles_or_reorders_a_move_or_reports_a_false_outcome() 
 
 #[test]
 fn a_move_in_a_closed_outbox_has_its_turn_after_its_key_has_played_elsewhere() {
+    reopen_after(RUNS_KEPT + 1);
+}
+
+#[test]
+#[should_panic(expected = "Forgotten")]
+fn known_issue_a_move_in_a_closed_outbox_is_lost_after_many_sessions_elsewhere() {
+    reopen_after(RUNS_KEPT + 2);
+}
+
+fn reopen_after(sessions: usize) {
     let (mut closed, mut log, mut snapshot) = (Tab::open(None, 1, None), Vec::new(), None);
     closed.play(1);
-    for seed in 0..RUNS_KEPT as u64 {
+    for seed in 0..sessions as u64 {
         let mut other = Tab::open(None, Rng::with_seed(seed).u64(..), snapshot.as_ref());
         other.game.player.ledger_version = LedgerVersion::V2;
         other.play(2);
