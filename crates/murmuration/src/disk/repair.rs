@@ -6,7 +6,8 @@
 use std::fs;
 use std::path::Path;
 
-use murmuration_core::wire::{Change, Item};
+use murmuration_chain::change::Change;
+use murmuration_chain::parcel::Item;
 use murmuration_core::{Block, Branch, Position, Read, Record, Round, rewind};
 use serde::{Deserialize, Serialize};
 
