@@ -11,3 +11,5 @@
 **The test** is "a page gets through although Chromium delays its handshakes", in `bindings/browser/test/visits.test.js`.
 
 A fixed budget of six failures in five minutes was not built, since it would mean a wait of 50 s.
+
+**A failed cure.** At first an address counted as failing alone if the page had heard a gateway just before. But a killed host refuses the next dial at once, so it got the long pauses. Now the page must have heard one after the first failure.

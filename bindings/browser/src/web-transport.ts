@@ -7,29 +7,31 @@
 import type { Pipe, Receive } from "./dial.js";
 
 /** The pause after each failure in a row. It is longer for an address that fails while others work. */
-const PAUSES_S = { inOutage: [0, 2, 4, 8, 15, 20], alone: [4, 16, 60, 120] };
+const PAUSES_S = { inOutage: [1, 3, 6, 12, 20], alone: [4, 16, 60, 120] };
 /** A gateway speaks every 0.4 s. */
 const SILENCE_MS = 1500;
 
-const failures = new Map<string, { count: number; at: number; isAlone: boolean }>();
+const failures = new Map<string, { count: number; first: number; last: number }>();
 const unclaimed = new Map<string, WebTransport>();
 let lastHeard = -Infinity;
 
 export function mayDial(url: string): boolean {
   const [failure, now] = [failures.get(url), performance.now()];
   if (!failure || unclaimed.has(url)) return true;
+  const failsAlone = failure.first + SILENCE_MS < lastHeard;
   // The page has lost its other gateways since, so this one gets a try at once.
-  if (failure.at < lastHeard && now - lastHeard > SILENCE_MS) return true;
-  const pauses = failure.isAlone ? PAUSES_S.alone : PAUSES_S.inOutage;
-  return now - failure.at >= 1000 * pauses[Math.min(failure.count, pauses.length) - 1];
+  if (failsAlone && failure.last < lastHeard && now - lastHeard > SILENCE_MS) return true;
+  const pauses = failsAlone ? PAUSES_S.alone : PAUSES_S.inOutage;
+  return now - failure.last >= 1000 * pauses[Math.min(failure.count, pauses.length) - 1];
 }
 
 function open(url: string, hashes: number[][]): WebTransport {
   const serverCertificateHashes = hashes.map((it) => ({ algorithm: "sha-256", value: new Uint8Array(it) }));
   const transport = new WebTransport(url, { serverCertificateHashes });
   const noteFailure = (): void => {
-    const [{ count = 0, isAlone = false } = {}, at] = [failures.get(url), performance.now()];
-    failures.set(url, { count: count + 1, at, isAlone: isAlone || at - lastHeard < SILENCE_MS });
+    const last = performance.now();
+    const { count = 0, first = last } = failures.get(url) ?? {};
+    failures.set(url, { count: count + 1, first, last });
   };
   transport.ready.then(() => failures.delete(url), noteFailure);
   transport.closed.catch(() => {}).then(() => unclaimed.get(url) === transport && unclaimed.delete(url));

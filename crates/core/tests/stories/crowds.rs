@@ -13,8 +13,8 @@ use crate::village::{Village, identity};
 
 /// Keys that repeat the first voter's heartbeats, and claim to be next door on fast lines. They serve nothing,
 /// and pass nothing on.
-struct Crowd {
-    village: Village,
+pub struct Crowd {
+    pub village: Village,
     keys: Vec<PeerId>,
     heard: Rc<RefCell<Heartbeat>>,
     number: u8,
@@ -22,7 +22,7 @@ struct Crowd {
 
 impl Crowd {
     /// Some voters and one guest, with 60 made-up followers. Each true peer is `far_ms` from the middle.
-    fn around(voters: usize, far_ms: u64) -> Self {
+    pub fn around(voters: usize, far_ms: u64) -> Self {
         let mut village = Village::with_settings(voters + 1, |it| {
             it.world.voters = Vec::from_iter((0..voters).map(|it| identity(it).id()));
             it.followers.extend(voters..255);
@@ -40,7 +40,7 @@ impl Crowd {
     }
 
     /// Runs for a round, in which these peers get a heartbeat from every key.
-    fn step(&mut self, victims: Range<usize>, lie: impl Fn(&mut Heartbeat)) {
+    pub fn step(&mut self, victims: Range<usize>, lie: impl Fn(&mut Heartbeat)) {
         let (Time(now_us), true_one) = (self.village.now, self.heard.borrow().clone());
         let sent = (now_us / 250) as u16;
         self.number = self.number.wrapping_add(1);

@@ -36,6 +36,7 @@ mod held_rounds;
 mod histories;
 mod hubs;
 mod keys;
+mod known_issues;
 mod late;
 mod leaving;
 mod liars;
