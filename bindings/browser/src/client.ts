@@ -4,7 +4,7 @@ import { dial, type Pipe, type Transports } from "./dial.js";
 import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
 import { claim, type KeyOptions, random, Shelf, toBytes, toText } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";
-import { UsedKeys } from "./used-keys.js";
+import { UsedKeys } from "./retries.js";
 import { encoder, instantiate, type Obey, type Span, type Wasm } from "./wasm.js";
 
 export interface ClientOptions extends KeyOptions {
@@ -20,7 +20,7 @@ export interface ClientOptions extends KeyOptions {
   transports?: Transports;
   /** The reader acts on `time` items, so the client ends with `given_up` if the world takes one back. A session sets this. */
   heedTime?: boolean;
-  /** How long `join` may go without getting any further. 10 s by default. */
+  /** How long `join` may go without a gateway, or without getting any further. By default those are 10 s and 30 s. */
   timeoutMs?: number;
 }
 
@@ -213,12 +213,14 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   }
 
   async #catchUp(): Promise<void> {
-    for (let [best, since] = [0, performance.now()]; ; await this.#nextTurn()) {
+    const { timeoutMs } = this.#options;
+    for (let [best, advanced, served] = [0, performance.now(), performance.now()]; ; await this.#nextTurn()) {
       if (this.#ended) throw this.#ended;
-      const [{ state, reason }, headway] = [this.status(), this.#wasm("headway").ok];
+      const [{ state, gateway, reason }, headway, now] = [this.status(), this.#wasm("headway").ok, performance.now()];
       if (state === "live" || state === "holding") return;
-      if (headway > best) [best, since] = [headway, performance.now()];
-      if (performance.now() - since > (this.#options.timeoutMs ?? 10_000)) this.#end(new Stopped(reason, "no_answer"));
+      if (headway > best) [best, advanced] = [headway, now];
+      if (gateway) served = now;
+      if (now - served > (timeoutMs ?? 10_000) || now - advanced > (timeoutMs ?? 30_000)) this.#end(new Stopped(reason, "no_answer"));
     }
   }
 

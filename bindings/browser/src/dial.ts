@@ -1,7 +1,7 @@
 /** A reliable stream of bytes to a gateway: by WebTransport, or else by WebSocket. */
 
 import type { Bytes } from "./wasm.js";
-import { byWebTransport, mayDial } from "./web-transport.js";
+import { byWebTransport, mayDial } from "./webtransport.js";
 
 /** A network that blocks UDP says nothing, so a WebSocket is tried too after this long. */
 const HEAD_START_MS = 300;
