@@ -24,6 +24,11 @@ fn open_bridge() -> PyResult<(Bridge, Answers)> {
     Ok((Bridge { bridge: murmuration_bridge::Bridge::new()?, reply }, Answers(answers.into())))
 }
 
+#[pyfunction]
+fn held_descriptors() -> Vec<i32> {
+    murmuration_bridge::forks::held()
+}
+
 #[pymethods]
 impl Bridge {
     fn call(&self, tag: u64, request: &str, data: &[u8]) {
@@ -49,5 +54,6 @@ impl Answers {
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(held_descriptors, module)?)?;
     module.add_function(wrap_pyfunction!(open_bridge, module)?)
 }

@@ -56,6 +56,7 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
   readonly #call: Call;
   readonly #open = new Map<number, Waiter<Outcome>>();
   readonly #waits = new Map<Waiter<void>, () => unknown>();
+  #isReporting = false;
   #ended?: Error;
 
   /** A game with topics is played in one. By default that is its client's first, or else the game's. */
@@ -98,6 +99,11 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
   /** Commits this player to a secret value in the open showdown of that name. */
   commit(name: string, value: unknown = null): void {
     this.#ask("call", { commit: [name, adopt(value)] });
+  }
+
+  /** Blocks until every move so far is on the disk, so that not even a power cut loses it. A page cannot, and gets false. */
+  flush(): boolean {
+    return this.#ask("call", "flush");
   }
 
   /** Has the whole world play by this game's newest rules, given the path of the owner's key. */
@@ -152,7 +158,9 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
         this.#open.get(news.id)?.resolve(news.outcome);
         this.#open.delete(news.id);
       }
+      this.#isReporting = true;
       for (const news of update.news) this.#report(news);
+      this.#isReporting = false;
       for (const [waiter, condition] of this.#waits) {
         try {
           if (!condition()) continue;
@@ -179,6 +187,8 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
 
   #end(why: Error): void {
     if (this.#ended) return;
+    // A listener that quits has not heard the rest of its update, so the next session reports those outcomes again.
+    if (this.#isReporting) this.#ask("call", "keep_outcomes");
     this.#ask("close", null);
     [this.#ended, this.isReady] = [why, false];
     for (const waiter of [...this.#open.values(), ...this.#waits.keys()]) waiter.reject(why);

@@ -79,8 +79,9 @@ export interface Bookmark {
 export function parsePlace(given: Place): { place: string | number; history?: number; checksum?: number } {
   if (typeof given !== "object") return { place: given };
   const { place, position, history, checksum } = given as Bookmark & { place?: string };
-  // A copy of an item may have been given another position.
-  return place !== undefined && (position === undefined || history === undefined)
+  // A copy of an item may have been given another position. A status has its checksum only in its place.
+  const isStatus = checksum === undefined && parseInt(place ?? "") === position;
+  return place !== undefined && (position === undefined || history === undefined || isStatus)
     ? { place }
     : { place: position, history, checksum };
 }

@@ -3,12 +3,12 @@ import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer as listenForTcp } from "node:net";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
-import { parseItem } from "../src/types.js";
+import { parseItem, parsePlace } from "../src/types.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 /** Reads up to the event `end`. */
@@ -158,6 +158,22 @@ test("a go-between that can answer the challenge does not get the token", async 
   t.after(() => other.close());
   await new Client(`127.0.0.1:${(other.address() as AddressInfo).port}`, token).status().catch(() => {});
   assert.ok(heard.includes("Authorization") && !heard.join().includes(token));
+});
+
+test("a request that is given up is reset, so that none of it is sent later", async (t) => {
+  const silent = listenForTcp().listen(0, "127.0.0.1");
+  t.after(() => silent.close());
+  await once(silent, "listening");
+  const call = new Client(`127.0.0.1:${(silent.address() as AddressInfo).port}`, "token", { timeoutMs: 3000 }).status().catch(() => {});
+  const [link] = await once(silent, "connection");
+  await assert.rejects(once(link.resume(), "end"), { code: "ECONNRESET" });
+  await call;
+});
+
+test("a status stands for its place, which alone has its checksum", () => {
+  const status = { position: 7, history: 0, place: "7@0:99" };
+  assert.deepEqual(parsePlace(status), { place: "7@0:99" });
+  assert.equal(parsePlace({ ...status, position: 5 }).place, 5);
 });
 
 test("a stream's refusal is thrown, and not skipped", () => {

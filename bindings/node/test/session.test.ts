@@ -132,6 +132,21 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.deepEqual(await once(run(program), "exit"), [0, null]);
   });
 
+  test("the outcomes that a listener quits before come in the next session", async (t) => {
+    const at = folder(t);
+    const program = `import { Game, Peer, Session } from "${INDEX}";
+      const game = new Session(await Peer.start(${JSON.stringify({ dataDir: at("ann"), listen, host: { roundMs: 20, voters: ["host"] } })}), ${Bank});
+      for (let coins = 0; coins < 20; coins++) game.moves.pay(coins);
+      if (!game.flush()) process.exit(1);
+      game.on("news", (news) => news.type === "settled" && process.exit(game.close()));`;
+    assert.deepEqual(await once(run(program), "exit"), [0, null]);
+    await using game = new Session(await host(at("ann")), Bank);
+    const heard: unknown[] = [];
+    game.on("news", (news) => news.type === "settled" && heard.push(news.value));
+    await game.moves.pay(20);
+    assert.deepEqual(heard, upTo(21).map((coins) => ["pay", coins]));
+  });
+
   test("moves are predicted, and a patch stops an old game", async (t) => {
     const at = folder(t);
     await using ann = new Session(await host(at("ann")), Bank2);

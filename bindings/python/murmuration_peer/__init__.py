@@ -7,12 +7,13 @@ A `Session` plays a `Game` on a peer.
 from ._check import Checked, Script, check_determinism, player
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
+from ._news import News, Outcome
 from ._options import CurrentSettings, Options, Settings, SettingsChange
 from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
 from ._record import Record
 from ._rules import Context, Game, Illegal, Reveal, move
-from ._session import Move, News, Outcome, Session
+from ._session import Move, Session
 from ._types import (
     Cause,
     Cursor,

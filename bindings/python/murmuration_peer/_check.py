@@ -11,9 +11,10 @@ import sys
 from dataclasses import dataclass
 from typing import Any, Generic
 
+from ._news import Outcome
 from ._peer import _Calls
 from ._rules import Shell, to_json
-from ._session import G, Outcome, ask
+from ._session import G, ask
 from ._types import Refused
 
 

@@ -76,6 +76,8 @@ class Outbox:
         self._lock = threading.Lock()
         self._queue: deque[_Call] = deque()
         self._is_sending = False
+        self.open: dict[Future[Receipt], str] = {}
+        """The keys of the calls that have not ended."""
 
     def add(
         self, payload: bytes, key: str | None, topic: str | None

@@ -6,15 +6,15 @@ import asyncio
 import json
 import threading
 import time
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from concurrent import futures
-from dataclasses import dataclass
+from contextlib import contextmanager
 from os import fspath
-from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._arguments import read_move
 from ._interpreter import signals_held
+from ._news import News, NewsQueue, Outcome
 from ._options import Path
 from ._peer import Peer, _Calls, _error, _plain
 from ._rules import Game, Shell, to_json
@@ -24,48 +24,7 @@ if TYPE_CHECKING:
     from typing_extensions import Self
 
 G = TypeVar("G", bound=Game)
-_NEWS_KEPT = 65_536
-
-
-@dataclass(frozen=True, slots=True)
-class Outcome:
-    """What became of a move. It is true if the rules took the move."""
-
-    ok: bool | None
-    """None means that it is no longer known, as after restoring a backup of the folder."""
-    reason: str | None = None
-
-    def __bool__(self) -> bool:
-        return self.ok is True
-
-
 _TAKEN = Outcome(True)
-
-
-@dataclass(slots=True)
-class News:
-    """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
-
-    type: Literal[
-        "move",
-        "tentative",
-        "withdrawn",
-        "settled",
-        "joined",
-        "left",
-        "told",
-        "patched",
-        "loaded",
-        "waiting",
-        "ready",
-    ]
-    value: Any = None
-    outcome: Outcome | None = None
-    account: str | None = None
-    position: int | None = None
-    cause: str | None = None
-    id: int | None = None
-    event: str | None = None
 
 
 def ask(calls: _Calls, shell: Shell, verb: str, request: Any = None) -> Any:
@@ -91,6 +50,8 @@ class Move:
         """Updates the session until the outcome has come, or raises `StillPending`."""
         self._session.wait_until(lambda: self.outcome is not None, timeout)
         assert self.outcome is not None
+        with self._session.lock:
+            self._session._news.note_taken(self.id)
         return self.outcome
 
     def __await__(self) -> Generator[Any, None, Outcome]:
@@ -126,10 +87,11 @@ class Session(Generic[G]):
         self.is_ready = False
         """Whether the state has caught up with the world, and moves are being sent."""
         self._shell = Shell(game)
-        self._news: deque[News] = deque(maxlen=_NEWS_KEPT)
+        self._news = NewsQueue()
         self._open: dict[int, Move] = {}
         self._is_closed = False
         account, unsettled = self._ask("open", self._shell.versions)
+        self._ask("call", "keep_outcomes")
         self.account: str = account
         """This player's `ctx.account`."""
         self.unsettled: int = unsettled
@@ -163,6 +125,10 @@ class Session(Generic[G]):
         """Commits this player to a secret value in the open showdown of that name."""
         self._ask("call", {"commit": [name, value]})
 
+    def flush(self) -> None:
+        """Waits until every move so far is on the disk, so that not even a power cut loses it."""
+        self._ask("call", "flush")
+
     def activate(self, owner_key: Path) -> Move:
         """Has the whole world play by this game's newest rules, given the owner's key file."""
         return self._post({"activate": fspath(owner_key)})
@@ -171,7 +137,10 @@ class Session(Generic[G]):
         """Applies what has come, for a few milliseconds at most. Call it once a frame."""
         with self.lock:
             self._advance()
-            return [self._news.popleft() for _ in range(len(self._news))]
+            batch = [self._news.pop() for _ in range(len(self._news))]
+            for news in batch:
+                self._news.note_taken(news.id)
+            return batch
 
     def wait_until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
         """Updates until the condition holds, or raises `StillPending` after `timeout` seconds."""
@@ -196,7 +165,8 @@ class Session(Generic[G]):
                 if self._is_closed or self.peer._ending:
                     return
                 raise
-            yield self._news.popleft()
+            with self._handling() as news:
+                yield news
 
     async def __aiter__(self) -> AsyncIterator[News]:
         while True:
@@ -206,27 +176,53 @@ class Session(Generic[G]):
                 if self._is_closed or self.peer._ending:
                     return
                 raise
-            yield self._news.popleft()
+            with self._handling() as news:
+                yield news
 
     def close(self) -> None:
         """Ends the session, and leaves its peer running. Unsettled moves stay in the outbox."""
-        if not self._is_closed:
-            self._is_closed = True
-            self._ask("close")
+        with self.lock:
+            if not self._is_closed:
+                self._acknowledge()
+                self._is_closed = True
+                self._ask("close")
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, error: object = None, *_: object) -> None:
+        self._close_after(error)
         self.peer.__exit__()
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, error: object = None, *_: object) -> None:
+        self._close_after(error)
         await self.peer.__aexit__()
+
+    def _close_after(self, error: object) -> None:
+        if error:
+            self._news.taken.clear()  # the game may not have dealt with those
+        self.close()
+
+    def _acknowledge(self) -> None:
+        """The game has come back, so the outbox may forget the outcomes that it has had."""
+        if self._news.taken and not self._is_closed:
+            self._ask("call", {"heard": self._news.taken})
+            self._news.taken.clear()
+
+    @contextmanager
+    def _handling(self) -> Iterator[News]:
+        """One piece of news, for one turn of the game's loop."""
+        with self.lock:
+            self._acknowledge()
+            news = self._news.pop()
+        try:
+            yield news
+        finally:
+            with self.lock:
+                self._news.note_taken(news.id)
 
     def _ask(self, verb: str, request: Any = None) -> Any:
         with self.lock:
@@ -254,6 +250,7 @@ class Session(Generic[G]):
 
     @signals_held()
     def _advance(self) -> int:
+        self._acknowledge()
         update = self._ask("call", "update")
         self.position, self.time_ms = update["position"], update["time_ms"]
         self.is_ready, self.unsettled = update["is_ready"], update["unsettled"]
@@ -262,5 +259,5 @@ class Session(Generic[G]):
                 fields["outcome"] = _TAKEN if outcome["ok"] else Outcome(**outcome)
             if made := self._open.pop(fields.get("id"), None):
                 made.outcome = fields["outcome"]
-            self._news.append(News(**fields))
+            self._news.add(News(**fields))
         return int(update["seen"])

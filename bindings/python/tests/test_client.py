@@ -1,3 +1,4 @@
+import hmac
 import itertools
 import json
 import select
@@ -6,7 +7,9 @@ import socket
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -260,3 +263,46 @@ def test_a_stream_goes_on_after_an_interruption(peers: list[Daemon]) -> None:
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, before)
+
+
+def test_a_forked_worker_publishes_although_its_parent_was_sending(peers: list[Daemon]) -> None:
+    program = """if True:
+        import os, sys
+        from murmuration_peer import Client
+        client = Client.from_data_dir(sys.argv[1])
+        client.publish("parent")
+        if os.fork() == 0:
+            os._exit(client.publish("worker").result(60).position > 2)
+        sys.exit(os.wait()[1] != 0)"""
+    subprocess.run([sys.executable, "-c", program, peers[0].data], timeout=120, check=True)
+
+
+@contextmanager
+def request_of(call: Callable[[Client], object]) -> Iterator[tuple[socket.socket, Future[object]]]:
+    """Answers a client's challenge as a peer would, and gives the connection once the request has begun."""
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(
+            call, Client(f"127.0.0.1:{server.getsockname()[1]}", "token", timeout=5)
+        )
+        with server.accept()[0] as link:
+            server.close()
+            challenge = link.recv(4096).split(b"Challenge: ")[1].split()[0]
+            code = hmac.digest(b"token", b"peer 1 " + challenge, "sha256").hex()
+            link.sendall(f"HTTP/1.1 200 OK\r\nMurmuration-Proof: 1 {code}\r\n\r\n".encode())
+            link.recv(4096)
+            yield link, outcome
+
+
+def test_an_answer_that_is_cut_in_its_headers_is_no_empty_snapshot() -> None:
+    with request_of(lambda client: client.snapshot(0)) as (link, outcome):
+        link.sendall(b"HTTP/1.1 200 OK\r\nMurmuration-Position: 1\r\nMurmuration-Place: 1\r\n")
+    assert isinstance(outcome.exception(), Unknown)
+
+
+def test_a_batch_that_is_given_up_is_reset_so_that_none_of_it_is_sent_later() -> None:
+    with (
+        request_of(lambda client: client.publish("move").result()) as (link, _),
+        pytest.raises(ConnectionResetError),
+    ):
+        while link.recv(4096):
+            pass

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -262,3 +263,46 @@ def test_one_poll_gives_more_than_one_read_of_the_peer_holds(tmp_path: Path) -> 
 
     wait_until(lambda: after_a_slow_frame() == 20)
     peer.stop()
+
+
+def test_every_call_to_a_peer_that_has_left_says_so(tmp_path: Path) -> None:
+    peer, key = enter(tmp_path, "ann"), tmp_path / "world.toml.owner-key"
+    place, roll = peer.publish("move").result(120).place, peer.call_roll()
+    peer.leave()
+    calls: list[Callable[[], object]] = [
+        peer.suspend,
+        peer.call_roll,
+        lambda: peer.snapshot(1),
+        lambda: peer.put_snapshot(place, b"state"),
+        lambda: peer.recover(roll, key),
+        lambda: peer.ban(peer.id, key),
+        lambda: peer.change_settings(key, publisher_bytes_per_s=2**20),
+    ]
+    for call in calls:
+        with pytest.raises(Stopped) as stopped:
+            call()
+        assert stopped.value.cause == "left"
+
+
+def test_a_forked_worker_keeps_neither_the_folder_nor_the_ports(tmp_path: Path) -> None:
+    program = """if True:
+        import multiprocessing
+        from murmuration_peer import Game, Peer, Session
+        def start(): return Session(Peer.host("ann", listen="127.0.0.1:0"), Game)
+        with start() as game:
+            pool, first = multiprocessing.get_context("fork").Pool(1), game.peer.status().contact
+            pool.map(abs, [1])
+        with start() as game, pool:
+            assert game.peer.status().contact == first"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, timeout=120, check=True)
+
+
+def test_a_peer_keeps_its_folder_when_the_program_changes_its_own(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    with enter(Path(), "ann") as peer:
+        monkeypatch.chdir(tmp_path / "ann/log")
+        peer.put_snapshot(peer.publish("move").result(120).place, b"state")
+        assert state_at(peer, 1) == (1, b"state")
+    assert list(tmp_path.glob("ann/snapshots/0*"))

@@ -160,6 +160,29 @@ def test_each_move_happens_once_although_its_program_is_killed(tmp_path: Path) -
             assert ann.state.purses == bob.state.purses == {bob.account: Purse([*range(801)])}
 
 
+def test_an_outcome_waits_until_the_game_has_had_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("murmuration_peer._news._KEPT", 3)
+    heard: list[int] = []
+    with host(tmp_path / "ann") as peer:
+        game = Session(peer, Bank)
+        for coins in range(20):
+            game.moves.pay(coins)
+        game.flush()
+        game.wait_until(lambda: game.unsettled == 0, 120)
+        for news in game:
+            heard += news.value[1:] if news.type == "settled" else []
+            if len(heard) == 5:
+                break
+        for _ in range(2):
+            game.close()
+            game = Session(peer, Bank)
+            assert game.moves.pay(-1).result(120)
+            heard += [it.value[1] for it in game.update() if it.type == "settled"]
+    assert heard == [*range(20), -1, -1]
+
+
 def test_moves_are_predicted_and_a_patch_stops_an_old_game(tmp_path: Path) -> None:
     async def play() -> None:
         ann = Session(host(tmp_path / "ann"), Bank2)

@@ -166,7 +166,7 @@ impl Bridge {
                 .boxed()
             }
             Request::GameChanged { seen } => self.session.changed(seen).map(ok).boxed(),
-            Request::Suspend => node?.suspend().map(|it| ok(it.map_err(Problem::of)?)).boxed(),
+            Request::Suspend => node?.suspend().map(|it| ok(it?)).boxed(),
             Request::Resume => {
                 node?.resume();
                 ready(ok(())).boxed()

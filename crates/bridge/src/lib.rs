@@ -27,6 +27,8 @@ mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use game::{PlayersReport, RevealedReport, ShowdownCall};
+#[doc(hidden)]
+pub use murmuration::forks;
 pub use owner::{certify, settings_change};
 pub use place::Place;
 pub use problem::Problem;

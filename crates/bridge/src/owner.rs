@@ -55,7 +55,7 @@ impl OwnerCall {
                 Self::ChangeSettings { settings, owner_key } => {
                     let call =
                         node?.change_settings(&load(&owner_key)?, settings_change(settings)?);
-                    json!(call.await.map_err(Problem::of)?)
+                    json!(call.await?)
                 }
             })
         }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use murmuration::{
-    Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError, Stopped,
+    ChangeError, Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError,
+    Stopped, SuspendError,
 };
 use murmuration_game::GameError;
 use serde::{Deserialize, Serialize};
@@ -109,7 +110,19 @@ impl From<PublishError> for Problem {
 
 impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
-        Self::of(error)
+        if let CommandError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
+    }
+}
+
+impl From<ChangeError> for Problem {
+    fn from(error: ChangeError) -> Self {
+        if let ChangeError::Command(error) = error { error.into() } else { Self::of(error) }
+    }
+}
+
+impl From<SuspendError> for Problem {
+    fn from(error: SuspendError) -> Self {
+        if let SuspendError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
     }
 }
 

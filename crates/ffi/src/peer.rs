@@ -239,18 +239,19 @@ impl Inbox {
         let Some(snapshot) = &mut self.snapshot else { return self.next_delivery() };
         let Some(answer) = snapshot.try_take() else { return Ok(None) };
         self.snapshot = None;
-        let item = match answer? {
+        // Even after a failure the stream starts again, so that nothing behind a gap is applied.
+        let item = answer.map(|found| match found {
             Some(snapshot) => {
                 (self.applied, self.wake_ups, self.results) =
                     (snapshot.bookmark(), BTreeMap::new(), VecDeque::new());
                 (Item::placed(Kind::Snapshot, self.applied), snapshot.bytes)
             }
             None => at(Kind::NoSnapshot, Position(0)),
-        };
+        });
         (self.stream, self.desynced, self.woken) =
             (node.subscribe(self.applied), node.desynced(), None);
         self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
-        Ok(Some(item))
+        item.map(Some)
     }
 
     fn next_delivery(&mut self) -> Result<Option<Filled>, Stopped> {

@@ -282,6 +282,7 @@ impl Coded for CommandError {
             ) => ErrorCode::NotHolding,
             Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
             Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,
+            Self::Stopped(_) => ErrorCode::Stopped,
             Self::Unknown => ErrorCode::Unknown,
         }
     }

@@ -309,11 +309,14 @@ pub enum PublishError {
 }
 
 /// Why an owner's command is not known to be in effect, or a roll call has no result.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum CommandError {
     /// The peer turned it down. Nothing changed.
     #[error(transparent)]
     Rejected(#[from] Rejected),
+    /// The peer had stopped before. Nothing changed.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
     /// The peer took it, and then stopped or ran out of time.
     #[error("the command has not taken effect yet; look at the peer's status, then try again")]
     Unknown,

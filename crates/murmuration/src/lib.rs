@@ -34,6 +34,8 @@ mod code;
 mod disk;
 mod driver;
 mod error;
+#[doc(hidden)]
+pub mod forks;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
@@ -86,7 +88,7 @@ pub use node::{Node, Stats};
 pub use options::Options;
 pub use pending::Pending;
 pub use publishing::Publication;
-pub use rest::StillSeated;
+pub use rest::SuspendError;
 #[doc(hidden)]
 pub use runtime::runtime;
 pub use seam::WireStats;

@@ -1,7 +1,7 @@
 //! How to run a peer.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::{Certificate, CheckpointId, NamedContact, WorldFile};
@@ -83,6 +83,11 @@ pub struct Options {
     pub retention_bytes: u64,
     /// How long a call to publish may stay open before it ends as unknown.
     pub publish_timeout: Duration,
+}
+
+/// A path that names the same file after the program has changed its working directory.
+pub(crate) fn anchored(path: &Path) -> Result<PathBuf, crate::FileError> {
+    std::path::absolute(Path::new(".").join(path)).map_err(crate::FileError::at(path))
 }
 
 impl Options {

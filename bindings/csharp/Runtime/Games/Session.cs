@@ -103,6 +103,9 @@ namespace Murmuration.Games
         /// <summary>Commits this player to a secret value in the open showdown of that name.</summary>
         public void Commit(string name, object value = null) => Ask("call", new { commit = new[] { name, value } });
 
+        /// <summary>Blocks until every move so far is on the disk, so that not even a power cut loses it.</summary>
+        public void Flush() => Ask("call", "flush");
+
         /// <summary>Has the whole world play by this game's newest rules, given the path of the owner's key.</summary>
         public Task<Outcome> Activate(string ownerKey) => Post(new { activate = ownerKey });
 
@@ -150,7 +153,11 @@ namespace Murmuration.Games
         /// <summary>Ends the session, and leaves its peer running. Unsettled moves stay in the outbox, and their tasks are cancelled.</summary>
         public void Dispose()
         {
-            if (!isDisposed && !Peer.handle.IsClosed) Ask("close", null);
+            if (!isDisposed && !Peer.handle.IsClosed)
+            {
+                if (unreturned != null) Ask("call", "keep_outcomes");
+                Ask("close", null);
+            }
             isDisposed = true;
             foreach (var move in open.Values) move.TrySetCanceled();
         }

@@ -91,7 +91,9 @@ impl From<CommandError> for ApiError {
             CommandError::Rejected(
                 Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead,
             ) => StatusCode::BAD_REQUEST,
-            CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
+            CommandError::Rejected(Rejected::NotLive) | CommandError::Stopped(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             CommandError::Rejected(_) => StatusCode::CONFLICT,
             CommandError::Unknown => StatusCode::GATEWAY_TIMEOUT,
         };

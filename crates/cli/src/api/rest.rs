@@ -7,7 +7,7 @@ use super::{ApiError, Shared};
 use crate::Problem;
 
 pub(super) async fn suspend(State(api): Shared) -> Result<StatusCode, ApiError> {
-    let refusal = |why| ApiError { status: StatusCode::CONFLICT, problem: Problem::of(why) };
+    let refusal = |why| ApiError { status: StatusCode::CONFLICT, problem: Problem::from(why) };
     api.node.suspend().await.map_err(refusal)?;
     Ok(StatusCode::NO_CONTENT)
 }

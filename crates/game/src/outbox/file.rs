@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
+use murmuration::forks::Held;
 use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
 
 use super::{Outbox, Past, Shelf};
@@ -21,7 +22,7 @@ struct OutboxFile {
     path: PathBuf,
     /// There is none after a failed write, which may have left half an entry.
     appender: Option<Appender>,
-    _lock: File,
+    _lock: (Held, File),
 }
 
 struct Appender {
@@ -63,7 +64,8 @@ impl Outbox {
             tracing::warn!(copy = %copy.display(), "the outbox has a torn or damaged entry");
             write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
         }
-        outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, _lock: lock }));
+        outbox.shelf =
+            Some(Box::new(OutboxFile { path, appender: None, _lock: (Held::new(&lock), lock) }));
         outbox.rewrite()?;
         Ok(outbox)
     }

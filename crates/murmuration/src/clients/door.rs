@@ -16,6 +16,7 @@ use wtransport::config::QuicTransportConfig;
 use wtransport::{Endpoint, ServerConfig};
 
 use super::pipe::{Pipe, web_socket_limits};
+use crate::forks::Held;
 use crate::lock;
 use crate::world::owner::today;
 
@@ -95,15 +96,20 @@ impl Door {
     /// Starts to accept on the current runtime.
     pub fn open(self, key: TlsKey, callers: mpsc::Sender<Caller>) -> io::Result<()> {
         self.1.set_nonblocking(true)?;
-        tokio::spawn(accept_web_sockets(self.1.try_into()?, callers.clone()));
+        let (udp, tcp) = (Held::new(&self.0), Held::new(&self.1));
+        tokio::spawn(holding(tcp, accept_web_sockets(self.1.try_into()?, callers.clone())));
         // A crowd's acknowledgements of one round all come at once.
         _ = socket2::SockRef::from(&self.0).set_recv_buffer_size(2 << 20);
         let config = ServerConfig::builder().with_bind_socket(self.0);
         let endpoint =
             Endpoint::server(config.with_custom_tls_and_transport(tls(key), limits()).build())?;
-        tokio::spawn(accept_web_transports(endpoint, callers));
+        tokio::spawn(holding(udp, accept_web_transports(endpoint, callers)));
         Ok(())
     }
+}
+
+async fn holding(_port: Held, task: impl Future<Output = ()>) {
+    task.await;
 }
 
 /// Each WebSocket takes a file descriptor, and the member's log must always get one.

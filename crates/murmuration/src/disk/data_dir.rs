@@ -14,6 +14,7 @@ use crate::disk::secret_file::{
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
 use crate::disk::timed::Timed;
+use crate::forks::Held;
 use crate::log::{self, EventMark, Files, Log, Writer};
 use crate::seam::Disk;
 use crate::stream::judge::Doubts;
@@ -35,7 +36,7 @@ pub(crate) struct DataDir {
     stamps: Option<Stamps>,
     /// The position of the world's newest, once the peer runs.
     pub sealed_snapshot: Option<Position>,
-    _lock: File,
+    _lock: (Held, File),
 }
 
 impl DataDir {
@@ -92,9 +93,9 @@ impl DataDir {
         const BAD_DESCRIPTOR: i32 = 9;
         let take = |file: std::io::Result<File>| {
             let file = file.map_err(TryLockError::Error)?;
-            file.try_lock().map(|()| file)
+            file.try_lock().map(|()| (Held::new(&file), file))
         };
-        let needs_file = |lock: &Result<File, TryLockError>| matches!(lock, Err(TryLockError::Error(it)) if it.raw_os_error() == Some(BAD_DESCRIPTOR));
+        let needs_file = |lock: &Result<_, TryLockError>| matches!(lock, Err(TryLockError::Error(it)) if it.raw_os_error() == Some(BAD_DESCRIPTOR));
         let lock = cfg!(unix).then(|| take(File::open(path))).filter(|it| !needs_file(it));
         match lock.unwrap_or_else(|| take(File::create(path.join("lock")))) {
             Ok(lock) => {

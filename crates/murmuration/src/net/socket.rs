@@ -67,6 +67,7 @@ pub(crate) struct Socket {
     remembered: Option<AddressHints>,
     sent: Traffic,
     received: Traffic,
+    _held: crate::forks::Held,
 }
 
 #[derive(Default)]
@@ -122,6 +123,7 @@ impl Socket {
         let locator = roams.then(|| Locator::new(bound, &contacts));
         let own = options.advertise.or(locator.map(Locator::own)).unwrap_or(bound);
         let mut socket = Self {
+            _held: crate::forks::Held::new(&socket),
             inbox: Inbox::new(now, &socket)?,
             is_relay: options.relay_bytes_per_s.is_some(),
             socket,

@@ -118,7 +118,7 @@ impl Node {
         owner: &OwnerKey,
         change: SettingsChange,
     ) -> Pending<Result<Settings, ChangeError>> {
-        let (reply, answer) = Pending::new(Err(CommandError::Unknown.into()));
+        let (reply, answer) = Pending::new(Err(self.unanswered().into()));
         let begun = change.after(&self.settings());
         let begun = begun.map(|new| (self.enact(owner.amend(self.world(), new.clone())), new));
         let outcome = async move {

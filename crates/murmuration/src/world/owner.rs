@@ -124,7 +124,7 @@ impl Node {
     /// The same, with some peers treated as gone although they answer. Until the next roll call, a recovery may
     /// give up what only they have.
     pub fn call_roll_without(&self, ignored: &[PeerId]) -> Pending<Result<Roll, CommandError>> {
-        let (reply, answer) = Pending::new(Err(CommandError::Unknown));
+        let (reply, answer) = Pending::new(Err(self.unanswered()));
         let _ = self.orders.send(Order::OwnerTask(OwnerTask::CallRoll(ignored.to_vec(), reply)));
         answer
     }
@@ -138,9 +138,14 @@ impl Node {
 
     /// Puts an owner's command into effect, and answers once this peer's history holds it.
     pub fn enact(&self, command: OwnerCommand) -> Pending<Result<(), CommandError>> {
-        let (reply, answer) = Pending::new(Err(CommandError::Unknown));
+        let (reply, answer) = Pending::new(Err(self.unanswered()));
         let _ = self.orders.send(Order::OwnerTask(OwnerTask::Enact(Box::new(command), reply)));
         answer
+    }
+
+    /// What a command that is given now ends in, if the driver never answers it.
+    pub(crate) fn unanswered(&self) -> CommandError {
+        self.state.stopped().map_or(CommandError::Unknown, Into::into)
     }
 }
 

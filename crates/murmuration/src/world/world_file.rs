@@ -126,7 +126,7 @@ impl WorldFile {
         }
         write_secret(path, file.to_text().as_bytes())?;
         if !matches!(*home, Place::File(_)) {
-            *home = Place::File(path.to_owned());
+            *home = Place::File(crate::options::anchored(path)?);
         }
         Ok(())
     }
@@ -135,7 +135,7 @@ impl WorldFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let bytes = fs::read(path).map_err(FileError::at(path))?;
         let file = Self::from_text(&String::from_utf8_lossy(&bytes)).map_err(invalid(path))?;
-        Ok(file.at(Place::File(path.to_owned())))
+        Ok(file.at(Place::File(crate::options::anchored(path)?)))
     }
 
     /// Changes the lasting contacts in a world file, and returns the file as it then is.

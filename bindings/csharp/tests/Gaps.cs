@@ -1,0 +1,36 @@
+// A peer that stops while its game waits for a snapshot. Run it in an empty directory.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Murmuration;
+
+static class Gaps
+{
+    static void Main()
+    {
+        var world = new WorldSettings { RoundMs = 20, PublisherBytesPerSecond = 1 << 20 };
+        var options = new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = world, RetentionBytes = 1 << 20 };
+        using (var peer = new Peer(options))
+            for (int events = 0; events < 200;)
+                events += Frames(peer, peer.PublishAsync(new byte[16000])).Count(it => it == Kind.Event);
+        using (var peer = new Peer(options))
+        {
+            while (!peer.Poll().Any(it => it.Kind == Kind.LostGap)) Thread.Sleep(2);
+            peer.LeaveAsync(new CancellationToken(true));
+            while (peer.Status.State != State.Stopped) Thread.Sleep(2);
+            peer.LoadSnapshot(1);
+            if (Frames(peer, Task.Delay(500)).Contains(Kind.Event)) throw new Exception("Broken: events came after a gap, with no snapshot");
+        }
+        Console.WriteLine("Gaps work in C#.");
+    }
+
+    static List<Kind> Frames(Peer peer, Task until)
+    {
+        var kinds = new List<Kind>();
+        for (; !until.IsCompleted; Thread.Sleep(2)) kinds.AddRange(peer.Poll().Select(it => it.Kind));
+        return kinds;
+    }
+}

@@ -1,0 +1,75 @@
+"""A session's news, until the game has dealt with it."""
+
+from collections import OrderedDict, deque
+from dataclasses import dataclass
+from typing import Any, Literal
+
+_KEPT = 65_536
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """What became of a move. It is true if the rules took the move."""
+
+    ok: bool | None
+    """None means that it is no longer known, as after restoring a backup of the folder."""
+    reason: str | None = None
+
+    def __bool__(self) -> bool:
+        return self.ok is True
+
+
+@dataclass(slots=True)
+class News:
+    """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
+
+    type: Literal[
+        "move",
+        "tentative",
+        "withdrawn",
+        "settled",
+        "joined",
+        "left",
+        "told",
+        "patched",
+        "loaded",
+        "waiting",
+        "ready",
+    ]
+    value: Any = None
+    outcome: Outcome | None = None
+    account: str | None = None
+    position: int | None = None
+    cause: str | None = None
+    id: int | None = None
+    event: str | None = None
+
+
+class NewsQueue:
+    """It drops the oldest news of a game that reads none, but no outcome that the game lacks."""
+
+    def __init__(self) -> None:
+        self._recent: deque[News] = deque()
+        self._older: OrderedDict[int | None, News] = OrderedDict()
+        self._untaken: set[int] = set()
+        self.taken: list[int] = []
+        """The moves whose outcomes the game has had, since this was last emptied."""
+
+    def __len__(self) -> int:
+        return len(self._older) + len(self._recent)
+
+    def add(self, news: News) -> None:
+        self._recent.append(news)
+        if news.id is not None:
+            self._untaken.add(news.id)
+        if len(self._recent) > _KEPT and (oldest := self._recent.popleft()).id in self._untaken:
+            self._older[oldest.id] = oldest
+
+    def pop(self) -> News:
+        return self._older.popitem(last=False)[1] if self._older else self._recent.popleft()
+
+    def note_taken(self, move: int | None) -> None:
+        if move in self._untaken:
+            self._untaken.remove(move)
+            self._older.pop(move, None)
+            self.taken.append(move)
