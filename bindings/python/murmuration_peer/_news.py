@@ -32,6 +32,7 @@ class News:
         "left",
         "told",
         "patched",
+        "unsaved",
         "loaded",
         "waiting",
         "ready",

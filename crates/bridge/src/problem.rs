@@ -34,6 +34,9 @@ pub struct Problem {
     /// With a cursor's `not_found`, what the commit that creates it must name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<u32>,
+    /// With a ban's `bad_request`, the date of a certificate that it would not void.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certified_ms: Option<u64>,
 }
 
 impl Problem {
@@ -47,6 +50,7 @@ impl Problem {
             stands: None,
             through: None,
             generation: None,
+            certified_ms: None,
         }
     }
 
@@ -110,7 +114,13 @@ impl From<PublishError> for Problem {
 
 impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
-        if let CommandError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
+        match error {
+            CommandError::Rejected(murmuration::Rejected::CertifiedLater(date)) => {
+                Self { certified_ms: Some(date.0), ..Self::of(error) }
+            }
+            CommandError::Stopped(stopped) => stopped.into(),
+            _ => Self::of(error),
+        }
     }
 }
 

@@ -11,14 +11,12 @@ use murmuration_client::{Bookmark, Client, Delivery, Ended, Item, Output, Readin
 use crate::context::millis;
 use crate::host::Host;
 use crate::outbox::Outbox;
-use crate::player::{Player, Secrets, UNNUMBERED};
+use crate::player::{HASHES_KEPT, Player, Secrets, UNNUMBERED};
 use crate::replica::first_version;
 use crate::{GameError, News, Wait};
 
 /// The pause after a call that failed. The client has tried for a while already.
 const RETRY: Duration = Duration::from_secs(1);
-/// The world seals a snapshot within seconds, so this many of the game's own are enough to compare.
-const HASHES_KEPT: usize = 16;
 
 pub(crate) struct Engine {
     pub player: Player,
@@ -75,7 +73,7 @@ impl Engine {
                 if let Some(number) = self.calls.remove(&ticket) {
                     let first =
                         std::mem::take(&mut self.calls).into_values().fold(number, u64::min);
-                    self.player.send_again(first);
+                    self.player.send_all_again(first);
                     self.send_at = self.send_at.map(|_| now + RETRY);
                 }
             }
@@ -232,7 +230,9 @@ impl Engine {
             match client.publish(now, self.player.post(payload), None) {
                 Ok(ticket) => drop(self.calls.insert(ticket, number)),
                 Err(_) => {
-                    return self.player.send_again(events.map(|it| it.0).fold(number, u64::min));
+                    return self
+                        .player
+                        .send_all_again(events.map(|it| it.0).fold(number, u64::min));
                 }
             }
         }
