@@ -362,6 +362,11 @@ paths:
       operationId: deleteCursor
       summary: Forget a cursor
       description: Its name begins a new generation, so no commit that is on its way brings it back.
+      parameters:
+        - name: generation
+          in: query
+          description: Leave the cursor alone if it has another one, so that a deletion which comes late removes no later commit.
+          schema: { $ref: "#/components/schemas/Generation" }
       responses:
         "204": { description: "It is gone, or never was." }
         "400": { $ref: "#/components/responses/BadRequest" }

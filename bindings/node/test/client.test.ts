@@ -68,6 +68,7 @@ test("errors say whether the event may still be delivered", async (t) => {
   assert.equal((await peer.client.publish("maybe", unknown.key)).position, 1);
   assert.equal((await peer.client.lookUp(unknown.key!)).fate, "delivered");
   assert.deepEqual(await peer.client.lookUp("a/b c?"), { fate: "never" });
+  assert.deepEqual(await peer.client.lookUp(".."), { fate: "never" });
   await peer.client.commit("reader", 1);
 
   await peer.kill();

@@ -9,8 +9,9 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Daemon, wait_until
@@ -306,3 +307,32 @@ def test_a_batch_that_is_given_up_is_reset_so_that_none_of_it_is_sent_later() ->
     ):
         while link.recv(4096):
             pass
+
+
+def test_a_request_that_is_delayed_on_its_way_undoes_no_later_answer(
+    peers: list[Daemon], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, slow = peers[0].client, Client.from_data_dir(peers[0].data, timeout=2)
+    delayed: list[tuple[Any, ...]] = []
+
+    def delay(connection: Any, method: str, *request: Any) -> None:
+        if method == "GET":
+            return client._send(connection, method, *request)
+        delayed.append((connection.nonce, method, *request))
+        raise TimeoutError
+
+    monkeypatch.setattr(slow, "_send", delay)
+    while {it[1] for it in delayed} != {"POST", "DELETE"}:
+        with suppress(Unknown):
+            slow.publish("purchase", key="key").result()
+        with suppress(Unknown):
+            slow.delete_cursor("reader")
+    assert client.look_up("key").fate == "never"
+    client.delete_cursor("reader")
+    client.commit("reader", client.publish("move").result(120).place)
+    for nonce, *request in delayed:
+        with closing(client._connect(120)) as connection:
+            connection.nonce = nonce
+            client._send(connection, *request)
+            assert connection.getresponse().status in (200, 204)
+    assert (client.look_up("key").fate, client.cursor("reader")[0]) == ("never", 1)

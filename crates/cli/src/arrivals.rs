@@ -3,7 +3,7 @@
 //! A client that has given up on a call asks about its key on another connection, and can overtake it.
 //! So before the API says that a key has no event, it *closes* the key: every call with that key of
 //! which a byte has reached this machine is then stale, and is never published. A call that is sent
-//! afterwards is new, on whichever connection it comes.
+//! afterwards is new, on whichever connection it comes. A signed call begins with its nonce.
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, IoSlice};
@@ -185,6 +185,16 @@ impl Caller {
         let times = &mut *lock(&self.0.times);
         times.bytes = times.bytes.saturating_sub(frame_bytes(length));
         times.read.take_if(|_| times.bytes == 0);
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.0.arrivals.epoch()
+    }
+
+    /// Says that the client had begun the present call by then.
+    pub fn date_back(&self, begun: Epoch) {
+        let call = &mut lock(&self.0.times).call;
+        *call = begun.min(*call);
     }
 
     /// Whether its key was closed after the present call began to arrive.

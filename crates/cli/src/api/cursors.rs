@@ -6,12 +6,12 @@
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use murmuration::{BadPlace, Bookmark, HistoryId, Node};
 use serde::{Deserialize, Serialize};
 
 use super::cursor_file::{Cursors, MAX_CURSORS};
-use super::request::Upload;
+use super::request::{Upload, query};
 use super::{ApiError, Shared};
 use crate::{Cursor, Place};
 
@@ -155,10 +155,22 @@ fn moved(what: String) -> ApiError {
     ApiError::new(StatusCode::CONFLICT, "cursor_moved", format!("{what}; {advice}"))
 }
 
-pub(super) async fn delete(State(api): Shared, name: Name) -> Result<StatusCode, ApiError> {
-    let name = checked(name)?;
+#[derive(Deserialize)]
+struct Deletion {
+    generation: Option<u32>,
+}
+
+pub(super) async fn delete(
+    State(api): Shared,
+    name: Name,
+    uri: Uri,
+) -> Result<StatusCode, ApiError> {
+    let (name, Deletion { generation }) = (checked(name)?, query(&uri)?);
     let mut turn = api.cursors.take_turn(&api.node).await?;
-    turn.cursors.reset(&name);
-    turn.save().await?;
+    // The cursor of an earlier generation is gone already.
+    if generation.is_none_or(|it| turn.cursors.is_current(&name, it)) {
+        turn.cursors.reset(&name);
+        turn.save().await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -140,14 +140,14 @@ pub(super) async fn refuse_hostile_pages(
     next: Next,
 ) -> Response {
     // A refusal has it too, so that a client goes on to the request whose answer says what is wrong.
-    let proof = guard.proof_for(&request);
+    let proof = guard.proof_for(&request).map(|proof| (proof, guard.nonces.issue(&request)));
     let mut response = match guard.check_page(request.headers()) {
         Ok(()) => next.run(request).await,
         Err(advice) => ApiError::new(StatusCode::FORBIDDEN, "forbidden", advice).into_response(),
     };
-    if let Some(proof) = proof {
+    if let Some((proof, nonce)) = proof {
         response.headers_mut().insert(PROOF, proof);
-        let nonce = guard.nonces.issue().try_into().expect("a nonce is ASCII");
+        let nonce = nonce.try_into().expect("a nonce is ASCII");
         response.headers_mut().insert(NONCE, nonce);
     }
     response

@@ -9,6 +9,7 @@ use axum::extract::Request;
 use futures_util::{StreamExt, stream};
 use ring::digest::{Context, SHA256};
 
+use crate::arrivals::Caller;
 use crate::proof::Prover;
 
 /// How many used nonces are remembered. Older ones count as used.
@@ -28,8 +29,10 @@ impl Nonces {
         Ok(Self { run: hex::encode(run), issued: AtomicU64::new(0), used: Mutex::default() })
     }
 
-    pub fn issue(&self) -> String {
-        format!("{}-{}", self.run, self.issued.fetch_add(1, Ordering::Relaxed))
+    /// A nonce says when it was given to its `request`, so that a call which is delayed on its way is known as old.
+    pub fn issue(&self, request: &Request) -> String {
+        let epoch = request.extensions().get().map_or(0, Caller::epoch);
+        format!("{}-{}-{epoch}", self.run, self.issued.fetch_add(1, Ordering::Relaxed))
     }
 
     fn spend(&self, nonce: &str) -> Option<()> {
@@ -48,7 +51,11 @@ impl Nonces {
         let right = prover.credentials(nonce, digest, request);
         // Hashes compare in constant time.
         (blake3::hash(right.as_bytes()) == blake3::hash(credentials.as_bytes())).then_some(())?;
+        let (nonce, epoch) = nonce.rsplit_once('-')?;
         self.spend(nonce)?;
+        if let Some(caller) = request.extensions().get::<Caller>() {
+            caller.date_back(epoch.parse().ok()?);
+        }
         *request.body_mut() = checked(std::mem::take(request.body_mut()), digest.into());
         Some(())
     }
