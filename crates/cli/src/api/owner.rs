@@ -95,7 +95,9 @@ impl From<CommandError> for ApiError {
                 | Rejected::CertifiedLater(_)
                 | Rejected::LastVoter,
             ) => StatusCode::BAD_REQUEST,
-            CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
+            CommandError::Rejected(Rejected::NotLive) | CommandError::Stopped(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             CommandError::Rejected(_) => StatusCode::CONFLICT,
             CommandError::Unknown => StatusCode::GATEWAY_TIMEOUT,
         };
