@@ -243,8 +243,13 @@ fn trustees_that_leave_and_return_in_turn_never_let_a_few_sign_for_all() {
 #[test]
 fn the_first_ticket_of_a_migrated_world_leads_to_its_present() {
     let (mut town, founder) = (Town::of(1, Scheme::Insecure), identity(0));
-    let ending =
-        Ending { present: (0..3).map(|it| identity(it).id()).collect(), ..Ending::default() };
+    let ending = Ending {
+        present: (0..3).map(|it| identity(it).id()).collect(),
+        round: Round(0),
+        position: Default::default(),
+        time: 0,
+        last_event: None,
+    };
     let key = town.scheme.key(founder.vote_secret().unwrap());
     town.ledger = Ledger::sequel(&town.world, (founder.id(), key), &ending, &[1; 32]);
     let (pin, mut town) = (town.pin(), town.fork(|_| true));
