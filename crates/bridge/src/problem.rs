@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use murmuration::{
-    Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError, Stopped,
+    ChangeError, Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError,
+    Stopped, SuspendError,
 };
 use murmuration_game::GameError;
 use serde::{Deserialize, Serialize};
@@ -114,8 +115,21 @@ impl From<CommandError> for Problem {
             CommandError::Rejected(murmuration::Rejected::CertifiedLater(date)) => {
                 Self { through: Some(date.0), ..Self::of(error) }
             }
+            CommandError::Stopped(stopped) => stopped.into(),
             _ => Self::of(error),
         }
+    }
+}
+
+impl From<ChangeError> for Problem {
+    fn from(error: ChangeError) -> Self {
+        if let ChangeError::Command(error) = error { error.into() } else { Self::of(error) }
+    }
+}
+
+impl From<SuspendError> for Problem {
+    fn from(error: SuspendError) -> Self {
+        if let SuspendError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
     }
 }
 
