@@ -10,8 +10,10 @@
 |---|---|
 | Nothing | Guests would no longer compare their games, so a drift would go unnoticed. Not built |
 | That it waits, as before | Beside one declared server, a guest would still overrule a host whose game starts late. Not built |
-| **A hash at a position that no order reaches** | Built. The ledger counts it for nothing, so it needs no new version, and guests still compare |
+| **A hash at a position that no order reaches** | Built. It can never be sealed, and guests still compare |
 
 **Tests.** `guests_seal_nothing_unless…` and `one_voter_that_runs_no_game…` in [`splits.rs`](../crates/core/tests/stories/splits.rs). The stories of voters with no game now declare that, and assert what they did.
 
 **Cost.** A world whose voters run no game seals nothing until they are declared. A lying guest can still have an honest one told of a split, until a game shows itself at a seat.
+
+**Attacks.** An independent model that tested these fixes on real daemons found that the ledger took that report for a game, so that two games among four seats sealed nothing. Version 2 leaves it out, and in version 1 only a council of up to three gives it. The test is `seats_that_have_shown_no_game…`.

@@ -15,3 +15,6 @@
 **Tests.** `a_former_seat_that_signed_no_handover…`, `nor_does_it_if_that_friend_is_heard_only_later` and `lying_contacts_do_not_stop…` in [`objections.rs`](../crates/core/tests/stories/objections.rs).
 
 **Cost.** A newcomer cannot tell which of two peers lies. So in a small world whose issuer is gone, one lying contact keeps it waiting for a fresh ticket, and can stop it if it got in on one other peer's word.
+
+**Attacks.** An independent model that tested these fixes on real daemons found that an honest friend who was cut off, and only behind, kept a newcomer out for good. So did one that answered once and died. Such peers are overruled after 10 s again: they have contradicted nothing, and their marks have stood still for that long.
+The tests are `a_friend_that_is_cut_off…` and `nor_does_one_that_answers…`.

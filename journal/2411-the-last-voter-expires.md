@@ -9,3 +9,5 @@
 **Test.** `the_last_of_voters_that_expire_together…` in [`dates.rs`](../crates/core/tests/stories/dates.rs).
 
 **Cost.** An expired peer stops up to 64 rounds later.
+
+**Attacks.** An independent model that tested these fixes on real daemons found that the first newcomer to be ready cut that voter off, while it still had the only seat. A barred voter now keeps its links for as long as the roster lists it, and a banned last voter is spared too.

@@ -9,3 +9,5 @@
 **Test.** `a_host_renews_a_certificate…` in the library's `tickets.rs`.
 
 **Cost.** None.
+
+**Attacks.** An independent model that tested these fixes on real daemons found that the renewal dropped the host's account, and that a clock two years behind replaced a good certificate with an expired one. It now keeps the account, and does not believe a clock that reads earlier than the owner's key was saved.

@@ -33,6 +33,9 @@ use crate::types::{
 /// How wrong a clock may be and still pass for right. A wrong time zone is within this.
 const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 
+/// How many of the latest certificates are remembered, so that a ban of a player who is away can cover them.
+const LATEST_CERTIFICATES: usize = 64;
+
 /// How long members have to get certificates, once their world has come to need them.
 pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
 
@@ -55,9 +58,9 @@ pub struct Gate {
     pub(crate) grace: Option<Grace>,
     #[serde(skip)]
     pub(crate) calendar: Calendar,
-    /// When the latest certificate that it has let in was issued. From version 2.
+    /// The players whose certificates have the latest dates, and so any that are dated ahead. From version 2.
     #[serde(skip)]
-    pub(crate) latest_certificate: Date,
+    pub(crate) latest_certificates: Arc<BTreeMap<PeerId, Date>>,
     /// Never set in a ledger's own gate.
     #[serde(skip)]
     leeway: Leeway,
@@ -68,10 +71,12 @@ pub struct Gate {
 
 /// Where a peer's transport is more lenient than its ledger.
 #[doc(hidden)]
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Leeway {
-    /// It needs no valid certificate, since the roster keeps it.
+    /// It is in good standing whatever bars it, since the roster keeps it.
     pub last_voter: Option<PeerId>,
+    /// Those that keep their links, since they must vote until they are off the roster.
+    pub voters: Vec<PeerId>,
     /// The wall clock of a peer that is behind. The date of an old round may have been taken back since.
     pub clock: Option<Date>,
 }
@@ -105,7 +110,7 @@ impl Gate {
             revoked: Arc::default(),
             grace: None,
             calendar: Calendar::default(),
-            latest_certificate: Date(0),
+            latest_certificates: Arc::default(),
             leeway: Leeway::default(),
             version: LedgerVersion::V0,
         }
@@ -123,7 +128,7 @@ impl Gate {
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
         let verified = certificate.map_or(Err(Barred::Uncertified), |it| self.check(player, it));
-        let is_spared = self.leeway.last_voter == Some(player)
+        let is_spared = self.leeway.voters.contains(&player)
             || self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
         if self.certified && !is_spared { verified.map(Some) } else { Ok(verified.ok()) }
     }
@@ -152,6 +157,9 @@ impl Gate {
 
     /// Whether a verified player may have a link. This lags [`Gate::standing`] by 64 to 128 rounds.
     pub fn allows_link(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
+        if self.leeway.voters.contains(&player) {
+            return Ok(());
+        }
         // The date stands still in rounds that clocks jump over, so a milestone of a ban's date may be from before it.
         let [date, _] = self.milestones;
         self.standing_on(date, |since| since < date || since == Date(0), player, validity)
@@ -170,8 +178,8 @@ impl Gate {
         let has_grace = self.grace.as_ref().is_some_and(|it| !is_over(it));
         let today = self.leeway.clock.map_or(date, |clock| clock.min(date));
         match when {
-            _ if self.revoked.get(&player).is_some_and(voids) => Err(Barred::Revoked),
             _ if self.leeway.last_voter == Some(player) => Ok(()),
+            _ if self.revoked.get(&player).is_some_and(voids) => Err(Barred::Revoked),
             _ if has_grace && self.version >= LedgerVersion::V2 => Ok(()),
             Some(own) if self.certified && own.expires <= today => Err(Barred::Expired),
             None if self.grace.as_ref().is_some_and(is_over) => Err(Barred::Uncertified),
@@ -199,7 +207,8 @@ impl Gate {
     }
 
     /// Whether the roster may list one who is barred. The last voter outlasts its ban, until there is another.
-    pub(crate) fn may_bar_members(&self) -> bool {
+    #[doc(hidden)]
+    pub fn may_bar_members(&self) -> bool {
         self.certified || (self.version >= LedgerVersion::V2 && !self.revoked.is_empty())
     }
 
@@ -232,15 +241,21 @@ impl Gate {
     ) -> Result<Option<Validity>, Barred> {
         let validity = self.verify(player, certificate.filter(|_| self.heeds_the_owner()))?;
         self.standing(player, validity)?;
-        validity.into_iter().for_each(|it| self.note_certificate(it.issued));
+        validity.into_iter().for_each(|it| self.note_certificate(player, it.issued));
         Ok(validity)
     }
 
     /// A member or a client has used a certificate of this date.
-    pub(crate) fn note_certificate(&mut self, issued: Date) {
+    pub(crate) fn note_certificate(&mut self, player: PeerId, issued: Date) {
         self.note_signed(issued);
-        if self.version >= LedgerVersion::V2 {
-            self.latest_certificate = self.latest_certificate.max(issued);
+        if self.version >= LedgerVersion::V2 && issued > self.certified_by(player) {
+            let latest = Arc::make_mut(&mut self.latest_certificates);
+            latest.insert(player, issued);
+            if latest.len() > LATEST_CERTIFICATES
+                && let Some((&earliest, _)) = latest.iter().min_by_key(|it| it.1)
+            {
+                latest.remove(&earliest);
+            }
         }
     }
 
@@ -316,10 +331,12 @@ impl Gate {
         self.revoked.get(&player).map(|it| it.through)
     }
 
-    /// When the latest certificate that it has let in was issued.
+    /// No certificate that it has let in for a player is dated later than this.
     #[doc(hidden)]
-    pub fn latest_certificate(&self) -> Date {
-        self.latest_certificate
+    pub fn certified_by(&self, player: PeerId) -> Date {
+        let latest = &self.latest_certificates;
+        let forgotten = || latest.values().min().filter(|_| latest.len() >= LATEST_CERTIFICATES);
+        latest.get(&player).or_else(forgotten).copied().unwrap_or_default()
     }
 
     /// The same gate for a transport.

@@ -86,7 +86,7 @@ pub enum Rejected {
     CertifiedLater(Date),
     /// The roster keeps its last voter.
     #[error(
-        "that is the world's only voter, which cannot be banned; ban it once another has a seat"
+        "that is the world's only voter, which no ban removes; ban it again once another has a seat"
     )]
     LastVoter,
 }

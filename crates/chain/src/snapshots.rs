@@ -14,12 +14,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::council::Council;
 use crate::params::WINDOW;
-use crate::types::{MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
+use crate::types::{LedgerVersion, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 
 /// How many sealed hashes are remembered, so that a game that lags can still compare its own.
 const MAX_SEALED: usize = 16;
 /// How many seats report in a round, on average at most (journal 103).
 pub const REPORTS_PER_ROUND: usize = 8;
+/// What a seat reports at which no game has shown itself, although one may run. Members without a seat then compare
+/// their games, and seal nothing. No order reaches its position, so it counts for no hash, and not as waiting.
+pub const NO_GAME_YET: Offer = Offer { position: Position(u64::MAX), bytes: 0, hash: [0; 32] };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshots {
@@ -79,7 +82,13 @@ impl Snapshots {
     }
 
     /// Counts the reports after `round`, which `council` sealed, and which ends at `position`.
-    pub fn count(&mut self, council: &Council, round: Round, position: Position) {
+    pub fn count(
+        &mut self,
+        council: &Council,
+        round: Round,
+        position: Position,
+        version: LedgerVersion,
+    ) {
         if !std::mem::take(&mut self.has_news) && !round.0.is_multiple_of(WINDOW / 4) {
             return;
         }
@@ -95,7 +104,7 @@ impl Snapshots {
             let rivals = counts.keys().filter(|it| it.position == offer.position && *it != offer);
             rivals.map(votes).max().unwrap_or(0)
         };
-        let floor = self.floor(council.len());
+        let floor = self.floor(council.len(), version);
         // Liars can repeat the hash of a game that has a bug, so two honest games must have computed it.
         let honest = if self.needs_two { floor.clamp(1, 2) } else { 1 };
         let needed = floor.max(council.thresholds().liars + honest);
@@ -119,9 +128,10 @@ impl Snapshots {
 
     /// In a council that bears no liar, one game's bug must still not spread. So a hash takes three
     /// reports, or two if there are only three seats or two games, or one if every other game waits.
-    fn floor(&self, seats: usize) -> usize {
-        let games = self.reports.values().flatten().count();
-        let waiting = self.reports.len() - games;
+    fn floor(&self, seats: usize, version: LedgerVersion) -> usize {
+        let is_game = |it: &&Offer| **it != NO_GAME_YET || version < LedgerVersion::V2;
+        let games = self.reports.values().flatten().filter(is_game).count();
+        let waiting = self.reports.values().filter(|it| it.is_none()).count();
         (if seats > 3 && games >= 3 { 3 } else { 2 }).min(seats - waiting)
     }
 }

@@ -328,14 +328,25 @@ fn a_host_renews_a_certificate_that_ends_soon_or_is_dated_ahead_although_its_wor
     let world = host(&dir).unwrap().world.world;
     let owner = OwnerKey::load(&WorldFile::owner_key_path(&dir.path().join(WORLD_FILE))).unwrap();
     let (me, path) = (peer_id(dir.path()).unwrap(), dir.path().join("certificate"));
-    let ending = owner.certify(&world, me, PATIENCE);
+    let ending = owner.certify_account(&world, me, PATIENCE, Some("ann")).unwrap();
+    let account = |it: Certificate| Some(it.account?.account_of(&world, me)?.to_owned());
     let next_year = ending.validity.issued + MAX_CERTIFICATE_LIFE;
     for old in [ending, Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE)] {
         std::fs::write(&path, old.to_string()).unwrap();
         host(&dir).unwrap();
         let new: Certificate = std::fs::read_to_string(&path).unwrap().trim().parse().unwrap();
         assert!(new.validity.issued < next_year && next_year <= new.validity.expires);
+        assert_eq!(account(new), account(old));
     }
+
+    // Here it is this machine's clock that is behind.
+    let good = Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE).to_string();
+    std::fs::write(&path, &good).unwrap();
+    let key = WorldFile::owner_key_path(&dir.path().join(WORLD_FILE));
+    let key = std::fs::File::options().append(true).open(key).unwrap();
+    key.set_modified(std::time::SystemTime::now() + MAX_CERTIFICATE_LIFE).unwrap();
+    host(&dir).unwrap();
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), good);
 }
 
 #[test]

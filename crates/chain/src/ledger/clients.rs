@@ -81,7 +81,7 @@ impl Ledger {
         if let Some(certificate) = event.certificate.filter(|_| counts)
             && self.version() >= LedgerVersion::V2
         {
-            self.gate.note_certificate(certificate.validity.issued);
+            self.gate.note_certificate(client, certificate.validity.issued);
         }
         counts
     }

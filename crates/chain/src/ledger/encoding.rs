@@ -67,7 +67,7 @@ layout! {
     V1: amendment, trusteeship, last_event;
     inside: succession.hub_lot, succession.is_amended, gate.grace;
     V2: ;
-    inside: gate.latest_certificate;
+    inside: gate.latest_certificates;
 }
 
 impl Ledger {

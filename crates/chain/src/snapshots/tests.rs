@@ -35,7 +35,7 @@ impl Count {
             self.snapshots.report(self.roster.member(Slot(member)).unwrap().contact.id, report);
         }
         self.round = self.round + 1;
-        self.snapshots.count(&self.council, self.round, Position(100));
+        self.snapshots.count(&self.council, self.round, Position(100), LedgerVersion::NEWEST);
     }
 
     /// Lets two windows pass, and gives the letters of the hashes that are sealed.

@@ -104,11 +104,15 @@ impl OwnerTasks {
     /// What to publish again until it is sealed: commands, and the date.
     pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         let net = &cx.net;
-        self.commands.retain(|(command, _)| match command {
-            Change::Revoke(revocation) => !ledger.gate.has_revoked(revocation),
+        let mut open = std::mem::take(&mut self.commands);
+        open.retain(|(command, _)| match command {
+            Change::Revoke(it) => {
+                !ledger.gate.has_revoked(it) && self.check_ban(ledger, it).is_ok()
+            }
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
         });
+        self.commands = open;
         let clock = self.today.filter(|&it| {
             ledger.gate.wants_clock(cx.me, it)
                 && ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some()
@@ -153,15 +157,12 @@ impl OwnerTasks {
         self.commands.iter().filter(is_harmless).map(|it| it.0.clone()).collect()
     }
 
-    /// The date that a ban must have, to void every certificate that a player is known to have. One who is no member
-    /// may have any that the world has seen, so that counts if this machine's clock shows it to be dated ahead.
+    /// The date that a ban must have, to void every certificate that a player is known to have. One that is not on
+    /// the roster counts only if this machine's clock shows it to be dated ahead, since that date may be a bound.
     pub fn last_certified(&self, ledger: &Ledger, player: PeerId) -> Date {
-        let latest = ledger.gate.latest_certificate();
-        match ledger.roster.find(player) {
-            Some((_, member)) => member.validity.map(|it| it.issued),
-            None => self.today.filter(|&it| it < latest).map(|_| latest),
-        }
-        .unwrap_or_default()
+        let own = ledger.roster.find(player).and_then(|(_, it)| it.validity).map(|it| it.issued);
+        let seen = ledger.gate.certified_by(player);
+        own.max(self.today.filter(|&it| it < seen).map(|_| seen)).unwrap_or_default()
     }
 
     /// Fails if a ban leaves its player in.

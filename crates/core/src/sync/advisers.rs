@@ -23,6 +23,8 @@ pub(super) const BEFORE_FOUNDING: Duration = Duration::from_secs(5);
 const BEFORE_LOSS: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(60));
 /// One that has named nothing, and then answers nothing for this long, has gone. It is called at least every 3 s.
 const GONE: Duration = Duration::from_secs(4);
+/// One that has been silent for this long no longer objects by failing to name a checkpoint.
+const OBJECTION_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Advisers {
@@ -217,6 +219,9 @@ impl Advisers {
                 let side =
                     if it.has_named(id) && it.lacks_next { &mut words.yes } else { &mut words.no };
                 side.push(it.contact.id);
+                if it.has_named(id) || now.since(it.heard) > OBJECTION_LIFE {
+                    words.unsure.push(it.contact.id);
+                }
             }
             let backing = Backing {
                 descent: best,

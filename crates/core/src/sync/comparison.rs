@@ -17,17 +17,12 @@ use crate::chain::change::Change;
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Item;
-use crate::chain::snapshots::{REPORTS_PER_ROUND, report_rounds};
+use crate::chain::snapshots::{NO_GAME_YET, REPORTS_PER_ROUND, report_rounds};
 use crate::params::WINDOW;
-use crate::types::{Desync, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
+use crate::types::{Desync, LedgerVersion, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 
 /// A member's word: its game's hash, or `None` if it has no state.
 type Report = Option<Offer>;
-
-/// What a seat reports at which no game has shown itself, although one may run. The others then compare their
-/// games, and seal nothing. No order reaches its position, so the ledger counts it for no hash, and not as waiting.
-pub(crate) const NO_GAME_YET: Offer =
-    Offer { position: Position(u64::MAX), bytes: 0, hash: [0; 32] };
 
 /// What a peer knows of its own game.
 pub(crate) struct Game {
@@ -248,7 +243,9 @@ impl Comparison {
         }
         // Silence shows nothing, since a game may run and have neither asked for a snapshot nor taken one.
         if !game.is_absent {
-            let has_shown_none = game.held.is_empty() && game.wanted.is_none();
+            // Before version 2 that word counts as a game, which can raise the floor among over three seats.
+            let is_harmless = ledger.version() >= LedgerVersion::V2 || council(ledger).len() <= 3;
+            let has_shown_none = game.held.is_empty() && game.wanted.is_none() && is_harmless;
             return match game.has_no_state() {
                 true => Some(None),
                 false => (has_shown_none && last != Some(None) && last != Some(Some(NO_GAME_YET)))

@@ -60,6 +60,8 @@ pub(super) struct Rule<'a> {
 pub(super) struct Words {
     pub yes: Vec<PeerId>,
     pub no: Vec<PeerId>,
+    /// Those of the latter that have contradicted nothing, and stand still behind it or have gone.
+    pub unsure: Vec<PeerId>,
     /// How long ago the first of them began to answer.
     pub waited: Duration,
 }
@@ -154,17 +156,26 @@ impl<'a> Rule<'a> {
     /// Whether signatures that take so many `keys` count although this peer objects. Trustees can go without handing
     /// over, and an honest objector then has no rival to show. So a few overrule only one whose own handovers contradict
     /// it, or whom nobody has named. One alone overrules nobody.
-    fn overrules(self, backing: Backing, keys: usize, objector: PeerId) -> bool {
+    fn overrules(
+        self,
+        backing: Backing,
+        keys: usize,
+        (objector, is_unsure): (PeerId, bool),
+    ) -> bool {
         let Some((descents, way)) = backing.unrivalled.zip(backing.way) else { return false };
         let is_seated = backing.council.is_some_and(|it| it.seat_of(objector).is_some());
         let contradicts_itself = (backing.descent.is_some() || is_seated)
             && descents.of(objector).is_some_and(|own| own.reach() == way.reach());
         let is_stranger = !self.roots.names(objector) && !way.is_pinned(objector);
-        keys >= FIRM_KEYS || (keys > 1 && (contradicts_itself || is_stranger))
+        is_unsure || keys >= FIRM_KEYS || (keys > 1 && (contradicts_itself || is_stranger))
     }
 
     /// The grounds on which to believe something that has a proof, if there are any.
-    pub fn believes(self, Words { yes, no, waited }: &Words, backing: Backing) -> Option<Grounds> {
+    pub fn believes(
+        self,
+        Words { yes, no, unsure, waited }: &Words,
+        backing: Backing,
+    ) -> Option<Grounds> {
         let keys = self.keys(backing, yes);
         let is_replaced = self.has_recovery_replaced_them(yes);
         let needed = if is_replaced { 1 } else { self.keys_needed() };
@@ -186,7 +197,7 @@ impl<'a> Rule<'a> {
             false if is_outvoted || self.speak_for_ticket(no) => None,
             false => no
                 .iter()
-                .all(|&it| self.overrules(backing, keys, it))
+                .all(|it| self.overrules(backing, keys, (*it, unsure.contains(it))))
                 .then_some(objections.max(RIVALS)),
         };
         let is_disputed = is_outvoted || self.speak_for_ticket(no);

@@ -134,6 +134,8 @@ struct Witness {
     answer: Option<Mark>,
     /// The newest mark that it had when it was first asked. That stands if it goes.
     last_word: Option<Mark>,
+    /// The latest round of any mark that it has named, and when it first named that.
+    reached: (Round, Time),
     /// A whole run of which it neither remembers a mark nor retains the first round.
     lacks: Option<Topic>,
     /// The first round after which only its sitting council has sealed any.
@@ -146,8 +148,21 @@ struct Witness {
 
 impl Witness {
     fn new((id, is_counted): (PeerId, bool)) -> Self {
-        let (since, heard, answer, last_word, lacks, settled, agrees, denies) = Default::default();
-        Self { id, is_counted, since, heard, answer, last_word, lacks, settled, agrees, denies }
+        let (since, heard, answer, last_word, reached, lacks, settled, agrees, denies) =
+            Default::default();
+        Self {
+            id,
+            is_counted,
+            since,
+            heard,
+            answer,
+            last_word,
+            reached,
+            lacks,
+            settled,
+            agrees,
+            denies,
+        }
     }
 
     fn is_fresh(&self, now: Time) -> bool {
@@ -157,6 +172,12 @@ impl Witness {
     /// Whether it answers, and does not know itself to be behind.
     fn is_ready(&self, now: Time) -> bool {
         self.is_fresh(now) && self.settled.is_some()
+    }
+
+    /// Whether its history seems to end before a round, and to grow no more. One that grows will soon tell.
+    fn stands_before(&self, now: Time, round: Round) -> bool {
+        let (last, since) = self.reached;
+        !self.denies && last < round && self.settled <= Some(last) && now.since(since) > ANSWER_LIFE
     }
 
     /// Takes its mark. Returns whether that is of a round that is held.
@@ -503,6 +524,9 @@ impl Vetting {
             witness.since = now;
         }
         (witness.heard, witness.settled) = (Some(now), witness.settled.max(settled));
+        if mark.round > witness.reached.0 {
+            witness.reached = (mark.round, now);
+        }
         let topic = (question.round, question.from);
         if topic == self.asked.0 {
             witness.answer = Some(mark);

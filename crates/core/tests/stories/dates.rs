@@ -109,6 +109,7 @@ fn a_ban_is_refused_until_it_covers_a_certificate_that_was_signed_on_a_clock_tha
         let [early, late] = [TODAY_S + 60, issued_s].map(|it| ban(&village, 2, it));
         let refusal = Rejected::CertifiedLater(Date(issued_s * 1000));
         assert_eq!(enact(&mut village, 0, &early), Err(refusal));
+        assert_eq!(village.with(0, |peer, _| peer.last_certified(identity(9).id())), Date(0));
         enact(&mut village, 0, &late).unwrap();
         village.run(20.0);
         assert_eq!(
@@ -126,6 +127,19 @@ fn the_only_voter_cannot_be_banned() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     let command = ban(&village, 0, TODAY_S);
     assert_eq!(enact(&mut village, 1, &command), Err(Rejected::LastVoter));
+}
+
+#[test]
+fn nor_is_a_ban_sealed_whose_player_becomes_the_only_voter_while_it_waits() {
+    let mut village = Village::with_settings(3, |it| _ = it.followers.insert(2));
+    village.with(1, Peer::leave);
+    village.run(1.1);
+    let command = ban(&village, 0, TODAY_S);
+    enact(&mut village, 2, &command).unwrap();
+    village.run(40.0);
+    let outcome =
+        village.with(2, |peer, _| (peer.check_effect(&command), peer.has_enacted(&command)));
+    assert_eq!(outcome, (Err(Rejected::LastVoter), false));
 }
 
 #[test]
@@ -150,6 +164,17 @@ fn the_last_of_voters_that_expire_together_keeps_its_links_and_can_start_again()
     assert!(
         village.accepts(3, "on we go") && village.reason(last).contains("no valid certificate")
     );
+
+    // It keeps them until it has handed the world over.
+    certify(&mut village, 4, TODAY_S, DAY);
+    let (newcomer, own) = (village.add(3), village.certificates[&last]);
+    let may_link = |peer: &mut Peer, _| peer.gate().allows_link(own.player, Some(own.validity));
+    for _ in 0..400 {
+        village.run(0.1);
+        let is_listed = village.with(3, |peer, _| peer.slot_of(own.player).is_some());
+        assert_eq!(village.with(3, may_link).is_ok(), is_listed);
+    }
+    assert!(village.with(3, may_link).is_err() && village.accepts(newcomer, "mine now"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use murmuration_core::wire::{Change, Frame, Message};
 use murmuration_core::{Date, Peer, Phase, Record};
 
 use crate::old_tickets::issue_ticket;
-use crate::steps::{HOST, pass_checkpoint, status};
+use crate::steps::{HOST, assert_gets_on, pass_checkpoint, status};
 use crate::village::{Village, identity};
 
 const LONER: usize = 1;
@@ -236,5 +236,46 @@ fn a_member_whose_timer_stood_still_while_it_slept_asks_its_lasting_contact() {
         }
         village.run(30.0);
         assert_eq!(village.story(2) == ["true"], has_wall_clock, "{:?}", village.story(2));
+    }
+}
+
+#[test]
+fn a_friend_that_is_cut_off_and_only_behind_keeps_no_newcomer_out() {
+    for is_past_retention in [false, true] {
+        let mut village = Village::of(4);
+        village.run(10.0);
+        issue_ticket(&mut village, HOST, 4);
+        village.isolate(&[3]);
+        village.run(30.0);
+        village.with(HOST, Peer::leave);
+        village.run(15.0);
+        if is_past_retention {
+            village.outlive_retention(1);
+        }
+        (village.lasting_contacts, village.more_contacts) = (vec![HOST], vec![1, 2, 3]);
+        let holder = village.add(HOST);
+        assert_gets_on(&mut village, holder, 1, 45.0);
+    }
+}
+
+#[test]
+fn nor_does_one_that_answers_a_returning_member_once_and_then_dies() {
+    for step in 1..=4 {
+        let mut village = Village::of(6);
+        village.run(10.0);
+        village.cut_power(5);
+        village.run(30.0);
+        village.outlive_retention(HOST);
+        village.run(5.0);
+        village.forger = Some(Box::new(|from, _, frame| {
+            if let (4, Frame::Message(Message::Checkpoint(..) | Message::Chunk(_))) = (from, &frame)
+            {
+                *frame = Frame::Message(Message::AskNeighbours);
+            }
+        }));
+        village.start(5, 4);
+        village.run(1.5 * f64::from(step));
+        village.cut_power(4);
+        assert_gets_on(&mut village, 5, HOST, 90.0);
     }
 }

@@ -433,3 +433,13 @@ fn one_voter_that_runs_no_game_does_not_speak_for_another_that_has_yet_to_show_i
     village.run(10.0);
     assert_eq!(sealed(&mut village), Some((1, 'a')));
 }
+
+#[test]
+fn seats_that_have_shown_no_game_do_not_count_as_games() {
+    let mut village = with_voters(4, 1);
+    play(&mut village, 1, "----a");
+    village.run(15.0);
+    play(&mut village, 2, "aa--a");
+    village.run(10.0);
+    assert_eq!(sealed(&mut village), Some((2, 'a')));
+}

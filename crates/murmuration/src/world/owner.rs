@@ -212,7 +212,8 @@ impl OwnerTasks {
                 (OwnerTask::Enact(command, reply), _) => self.enact(peer, now, command, reply),
             }
         }
-        for (_, command, reply) in self.enacting.extract_if(.., |(_, it, _)| peer.has_enacted(it)) {
+        let is_over = |it: &OwnerCommand| peer.has_enacted(it) || peer.check_effect(it).is_err();
+        for (_, command, reply) in self.enacting.extract_if(.., |(_, it, _)| is_over(it)) {
             let _ = reply.send(peer.check_effect(&command).map_err(Into::into));
         }
         self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);

@@ -266,13 +266,24 @@ impl Options {
 /// be taken offline later.
 fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
     let key = WorldFile::owner_key_path(&world_path(data_dir));
+    if !is_present(&key)? {
+        return Ok(());
+    }
+    // A clock that reads earlier than the key was saved is the one that is wrong.
+    let saved =
+        std::fs::metadata(&key).and_then(|it| it.modified()).map_err(FileError::at(&key))?;
+    let is_ahead = |issued| issued > today() + DAY && saved.elapsed().is_ok();
     // A world that has come to need certificates since its founding had its host get one for that.
-    let is_due = is_present(&key)?
-        && read_certificate(data_dir)?.map_or(world.certified, |it| {
-            it.validity.expires <= today() + RENEW_BEFORE || it.validity.issued > today() + DAY
-        });
+    let old = read_certificate(data_dir)?;
+    let is_due = old.map_or(world.certified, |it| {
+        it.validity.expires <= today() + RENEW_BEFORE || is_ahead(it.validity.issued)
+    });
     if is_due {
-        let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
+        let (me, proof) = (peer_id(data_dir)?, old.and_then(|it| it.account));
+        let account = proof.as_ref().and_then(|it| it.account_of(world, me));
+        let new = OwnerKey::load(&key)?
+            .certify_account(world, me, MAX_CERTIFICATE_LIFE, account)
+            .expect("the owner has signed that name before");
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
     }
     Ok(())

@@ -72,6 +72,7 @@ impl Vetting {
                 words.yes.push(it.id);
             } else if it.is_ready(now) && (it.lacks.is_none() || it.lacks != whole) {
                 words.no.push(it.id);
+                words.unsure.extend(it.stands_before(now, self.asked.0.0).then_some(it.id));
             }
             if it.is_ready(now) {
                 words.waited = words.waited.max(now.since(it.since));
