@@ -392,7 +392,7 @@ impl Engine {
             if self.saver.storing.is_some() {
                 return Poll::Pending;
             } else if let Some(desync) = self.node.status().desync {
-                return self.fetch(Wait::Desync, desync.to_string(), desync.own.position);
+                return self.mend(desync);
             }
             (reading.disputed, reading.desynced) = (None, self.node.desynced());
             return Poll::Ready(Ok(()));
@@ -400,7 +400,7 @@ impl Engine {
             && let Poll::Ready(desync) = reading.desynced.poll_unpin(cx)
         {
             let desync = desync?;
-            return self.fetch(Wait::Desync, desync.to_string(), desync.own.position);
+            return self.mend(desync);
         }
         if reading.held.is_none() {
             let next = pin!(Subscription::next(&mut reading.stream)).poll(cx);
@@ -527,6 +527,14 @@ impl Engine {
             }
             error => (self.ended, self.sender) = (Some(error), None),
         }
+    }
+
+    fn mend(&mut self, desync: Desync) -> Progress {
+        let mut words = desync.to_string();
+        if !self.player.replica.record.is_second_edition {
+            words += ". If the players have different releases of the game, update them all";
+        }
+        self.fetch(Wait::Desync, words, desync.own.position)
     }
 
     fn cross_gap(&mut self, through: Position) -> Progress {

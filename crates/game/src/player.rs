@@ -55,7 +55,8 @@ pub(crate) struct Secrets {
 struct Sent {
     /// Each move before this number.
     moves_before: u64,
-    account: bool,
+    /// The account, and whether that was for the second edition.
+    account: Option<bool>,
     showdown_events: BTreeSet<Bytes>,
 }
 
@@ -177,11 +178,13 @@ impl Player {
     /// The events to publish for the player's account or else its moves, with their numbers.
     pub fn take_envelopes(&mut self) -> Vec<(u64, Bytes)> {
         if let Some(body) = self.unshown_account() {
-            let is_due = !std::mem::replace(&mut self.sent.account, true);
+            let edition = self.may_use_second_edition();
+            let is_due = self.sent.account.replace(edition) != Some(edition);
             return Vec::from_iter(
                 is_due.then(|| (UNNUMBERED, self.marked(wrap(Turn::ANY, &body)))),
             );
         }
+        self.sent.account = None;
         let envelopes = self.outbox.envelopes_from(self.sent.moves_before);
         if let Some((last, _)) = envelopes.last() {
             self.sent.moves_before = last.saturating_add(1);
@@ -205,7 +208,7 @@ impl Player {
 
     /// The moves from this number on, and the account, may not have been accepted.
     pub fn send_again(&mut self, from: u64) {
-        (self.sent.moves_before, self.sent.account) = (self.sent.moves_before.min(from), false);
+        (self.sent.moves_before, self.sent.account) = (self.sent.moves_before.min(from), None);
     }
 
     /// Nor may its commitments and keys.

@@ -1,4 +1,4 @@
-//! Showdowns, with no network: a snapshot and the later events give the result.
+//! Showdowns and accounts, with no network: a snapshot and the later events give the result.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -157,6 +157,20 @@ fn a_bid_counts_for_the_account_that_its_key_had_when_it_committed() {
     room.visit(1, None, Some(b"5"), Duration::ZERO);
     room.visit(1, Some("ann"), None, STEP);
     assert_eq!(room.close().bids, [(PeerId([1; 32]).to_string(), Some("5".into()))]);
+}
+
+#[test]
+fn a_player_with_an_account_plays_on_when_the_ledger_moves_to_version_2() {
+    let mut it = Device::<Auction>::new(1, Some("ann"), Outbox::default(), None);
+    for version in [LedgerVersion::V1, LedgerVersion::V2] {
+        it.player.ledger_version = version;
+        it.player.play("null".into()).unwrap();
+        while let Some((_, payload)) = it.player.take_envelopes().pop() {
+            it.apply(it.player.id, 0, payload);
+            it.player.settle();
+        }
+        assert_eq!(it.player.unsettled(), 0);
+    }
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl Node {
         self.state.commitment_secret
     }
 
-    /// Publishes a payload until it is accepted, or the peer stops. Calls with the same payload make one event.
+    /// Publishes a payload until it is accepted, or the peer stops. Calls with the same topic and payload make one event.
     #[doc(hidden)]
     pub fn insist_on(&self, topic: Option<Topic>, payload: Bytes) {
         self.state.runtime.spawn(insist(self.calls.clone(), topic, Some(payload)));
@@ -184,10 +184,12 @@ async fn publish(
     std::future::pending().await
 }
 
-/// Publishes a payload until it is accepted. Calls with the same payload make one event.
+/// Publishes a payload until it is accepted. Calls with the same topic and payload make one event.
 async fn insist(calls: mpsc::Sender<Request>, topic: Option<Topic>, payload: Option<Bytes>) {
     // A second copy changes no tally, so a peer that cannot vouch for keys must not hold this back.
-    let mut key = payload.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
+    let name = topic.as_ref().map(Topic::to_string).unwrap_or_default();
+    let hash = |it: &Bytes| blake3::Hasher::new().update(name.as_bytes()).update(it).finalize();
+    let mut key = payload.as_ref().map(|it| hash(it).as_bytes().to_vec());
     while let Some(payload) = payload.clone().filter(|_| !calls.is_closed()) {
         let (reply, answer) = oneshot::channel();
         let event =

@@ -328,13 +328,14 @@ fn a_host_renews_a_certificate_that_ends_soon_or_is_dated_ahead_although_its_wor
     let world = host(&dir).unwrap().world.world;
     let owner = OwnerKey::load(&WorldFile::owner_key_path(&dir.path().join(WORLD_FILE))).unwrap();
     let (me, path) = (peer_id(dir.path()).unwrap(), dir.path().join("certificate"));
-    let ending = owner.certify(&world, me, PATIENCE);
+    let ending = owner.certify_account(&world, me, PATIENCE, Some("Ann")).unwrap();
     let next_year = ending.validity.issued + MAX_CERTIFICATE_LIFE;
     for old in [ending, Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE)] {
         std::fs::write(&path, old.to_string()).unwrap();
         host(&dir).unwrap();
         let new: Certificate = std::fs::read_to_string(&path).unwrap().trim().parse().unwrap();
         assert!(new.validity.issued < next_year && next_year <= new.validity.expires);
+        assert_eq!(new.account, old.account);
     }
 }
 

@@ -82,10 +82,9 @@ impl Outbox {
     fn name_the_nameless(&mut self) {
         let Some(first) = self.moves.iter().find(|it| it.number == 0) else { return };
         let spread = u64::from(crc32fast::hash(&first.body.json())) % NAMELESS_DISTANCE;
-        let last = self.moves.iter().map(|it| it.number).fold(self.highest, u64::max);
         let nameless = self.moves.iter_mut().filter(|it| it.number == 0);
         for (it, distance) in nameless.zip(NAMELESS_DISTANCE + spread..) {
-            (it.number, it.past) = (last.saturating_add(distance), Past::Nameless);
+            (it.number, it.past) = (self.highest.saturating_add(distance), Past::Nameless);
         }
     }
 

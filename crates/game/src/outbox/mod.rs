@@ -69,7 +69,8 @@ pub(crate) struct Outbox {
     /// Entries that the shelf lacks.
     unwritten: Vec<u8>,
     has_changed: bool,
-    /// The player's last turn, as far as this outbox has ever known.
+    /// The player's last turn as far as this outbox has ever known, or a later number that one of its moves has had.
+    /// New moves go past that, so that its earlier ones do not overtake them.
     highest: u64,
     /// The player's last turn when every move was last judged, unless one has come since.
     judged_at: Option<u64>,
@@ -102,7 +103,7 @@ impl Outbox {
     }
 
     fn hold(&mut self, number: u64, past: Past, body: Body) {
-        self.next_id += 1;
+        (self.next_id, self.highest) = (self.next_id + 1, self.highest.max(number));
         self.moves.push_back(Waiting { id: MoveId(self.next_id), body, number, past });
     }
 
@@ -169,6 +170,7 @@ impl Outbox {
         for it in self.moves.iter_mut().filter(|it| it.number <= turns.last()) {
             if let (None, Some(later)) = (it.outcome(turns), lap_past(it.number, turns.last())) {
                 (it.number, has_lapped) = (later, true);
+                self.highest = self.highest.max(later);
             }
         }
         has_lapped

@@ -185,6 +185,21 @@ fn reopen_after(sessions: usize) {
 }
 
 #[test]
+fn moves_of_many_sessions_in_one_outbox_outlast_a_snapshot_of_the_first_edition() {
+    let (mut tab, mut judge) = (Tab::open(None, LAP - 9, None), Tab::open(None, 0, None));
+    tab.play(1);
+    let mut log = Vec::from_iter(tab.send());
+    for value in 2..5 {
+        tab = Tab::open(Some(&tab.stored()), LAP / u64::from(value), None);
+        tab.play(value);
+    }
+    judge.read(&log);
+    tab = Tab::open(Some(&tab.stored()), 9, Some(&judge.game.snapshot()));
+    tab.finish(&mut log);
+    assert_eq!(tab.game.host.state.0, [1, 2, 3, 4]);
+}
+
+#[test]
 fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
     let (mut tab, mut log) = (Tab::open(None, 1, None), Vec::new());
     tab.game.player.handed_out = None;

@@ -82,6 +82,14 @@ fn a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate() {
 }
 
 #[test]
+fn what_a_session_passes_on_reaches_each_topic() {
+    let world = World::new();
+    let node = Node::start(world.options("ann", None)).unwrap();
+    ["north", "south"].iter().for_each(|it| node.insist_on(it.parse().ok(), "a ban".into()));
+    until!(=> node.status().position.0 == 2);
+}
+
+#[test]
 fn a_ban_that_is_lifted_leaves_a_key_the_account_that_it_is_certified_for() {
     let world = certified();
     let (mut ann, bob, _) = after_a_ban(&world, Some("cat"));

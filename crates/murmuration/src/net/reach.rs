@@ -95,12 +95,22 @@ impl Opener {
         };
         let Some(name) = self.name.clone() else { return (reach, opened) };
         let named = look_up((name, opened.unwrap_or(own).port()), own).await;
+        let Some(named) = named else { return (Reach::NameNotFound, opened) };
+        // This machine or its router may know the name by an address that is of no use outside.
+        let named =
+            Some(named).filter(|it| Scope::of(*it) >= Scope::of(opened.unwrap_or(own))).or(opened);
         match reach {
-            _ if named.is_none() => (Reach::NameNotFound, opened),
             Reach::NoUpnp | Reach::RouterRefused => (Reach::NameOnly, named),
             // Whoever forbids asking the router has seen to the port.
             Reach::NotAsked => (Reach::Public, named),
             reach => (reach, named),
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_public_host_does_not_give_out_the_loopback_address_that_it_has_for_its_name() {
+    let opener = Opener { is_told: false, name: Some("localhost".into()), forwarder: None };
+    assert_eq!(opener.open("192.0.2.1:7700".parse().unwrap()).await, (Reach::Public, None));
 }

@@ -226,11 +226,17 @@ pub(crate) async fn keep_resolved<F: Future<Output = Option<SocketAddr>> + Send 
 /// An address of this name that a socket at `bound` can send to.
 pub(crate) async fn look_up((host, port): Name, bound: SocketAddr) -> Option<SocketAddr> {
     let found = tokio::net::lookup_host((host.as_str(), port)).await;
-    let usable = found.into_iter().flatten().find(|it| it.is_ipv4() == bound.is_ipv4());
+    let usable = usable(found.into_iter().flatten(), bound);
     if usable.is_none() {
         tracing::debug!(host, "a contact's name has no address that this peer can dial");
     }
     usable
+}
+
+/// A socket on every interface has both versions of IP, and prefers the one that it was told to listen on.
+fn usable(found: impl Iterator<Item = SocketAddr>, bound: SocketAddr) -> Option<SocketAddr> {
+    let is_other = |it: &SocketAddr| it.is_ipv4() != bound.is_ipv4();
+    found.filter(|it| bound.ip().is_unspecified() || !is_other(it)).min_by_key(is_other)
 }
 
 #[cfg(test)]
@@ -249,6 +255,14 @@ mod tests {
         for place in ["a.example", "10.0.0.300:7700", ":7700", "a b:1", "a.example:1~10.0.0.2:2"] {
             assert!(format!("{key}@{place}").parse::<NamedContact>().is_err(), "{place}");
         }
+    }
+
+    #[test]
+    fn a_socket_on_every_interface_can_use_a_name_that_has_only_ipv6() {
+        let [six, four, any, one] = ["[2001:db8::1]:1", "192.0.2.1:1", "0.0.0.0:1", "10.0.0.1:1"]
+            .map(|it| it.parse().unwrap());
+        assert_eq!([any, one].map(|it| usable([six].into_iter(), it)), [Some(six), None]);
+        assert_eq!(usable([six, four].into_iter(), any), Some(four));
     }
 
     #[tokio::test(start_paused = true)]

@@ -272,7 +272,9 @@ fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
             it.validity.expires <= today() + RENEW_BEFORE || it.validity.issued > today() + DAY
         });
     if is_due {
-        let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
+        let mut new =
+            OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
+        new.account = read_certificate(data_dir)?.and_then(|it| it.account);
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
     }
     Ok(())
