@@ -279,11 +279,9 @@ fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
         it.validity.expires <= today() + RENEW_BEFORE || is_ahead(it.validity.issued)
     });
     if is_due {
-        let (me, proof) = (peer_id(data_dir)?, old.and_then(|it| it.account));
-        let account = proof.as_ref().and_then(|it| it.account_of(world, me));
-        let new = OwnerKey::load(&key)?
-            .certify_account(world, me, MAX_CERTIFICATE_LIFE, account)
-            .expect("the owner has signed that name before");
+        let mut new =
+            OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
+        new.account = read_certificate(data_dir)?.and_then(|it| it.account);
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
     }
     Ok(())
