@@ -13,3 +13,4 @@ Having the ledger void whatever certificate a member holds was not built: anyone
 **Cost.** Such a ban can be lifted only once that date has come. A certificate that is dated ahead and was never shown cannot be told from a later one.
 
 **Attacks.** An independent model that tested these fixes on real daemons found two faults in the first version. It remembered only one latest date, so one player's wrong certificate made every absent player's ban last until then. And a ban whose player became the last voter while it waited was refused, and sealed all the same. It is now dropped (`nor_is_a_ban_sealed…`).
+An absent player's date also counted only if the peer's clock showed it to be ahead, so a ban from a slow clock still did nothing (`so_is_one_that_is_signed…`).

@@ -7,6 +7,7 @@
 mod accounts;
 mod amendments;
 mod authentic;
+mod bans;
 mod clients;
 mod encoding;
 mod foresight;

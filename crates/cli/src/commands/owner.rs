@@ -121,8 +121,8 @@ impl Revoke {
             Err(ClientError::Api { problem: Problem { through: Some(date), .. }, .. }) => {
                 client.enact(&sign(date)).await?;
                 eprintln!(
-                    "A certificate was signed on a clock that was ahead. Only one that is dated after it, \
-                     {date} ms since 1970, lifts this ban."
+                    "The player's certificate is dated ahead of this machine's clock. Only one that is dated \
+                     after it, {date} ms since 1970, lifts this ban."
                 );
             }
             outcome => outcome?,

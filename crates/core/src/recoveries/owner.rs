@@ -8,7 +8,7 @@ use crate::chain::recovery::Rejected;
 use crate::context::Context;
 use crate::members::next_council::{self, is_able};
 use crate::timeouts;
-use crate::types::{Cause, Date, PeerId, Revocation, Time};
+use crate::types::{Cause, Date, Time};
 
 const MAX_COMMANDS: usize = 64;
 /// How long the status tells of an application that was dated ahead.
@@ -106,9 +106,7 @@ impl OwnerTasks {
         let net = &cx.net;
         let mut open = std::mem::take(&mut self.commands);
         open.retain(|(command, _)| match command {
-            Change::Revoke(it) => {
-                !ledger.gate.has_revoked(it) && self.check_ban(ledger, it).is_ok()
-            }
+            Change::Revoke(it) => !ledger.gate.has_revoked(it) && ledger.check_ban(it).is_ok(),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
         });
@@ -155,23 +153,5 @@ impl OwnerTasks {
             may_go
         };
         self.commands.iter().filter(is_harmless).map(|it| it.0.clone()).collect()
-    }
-
-    /// The date that a ban must have, to void every certificate that a player is known to have. One that is not on
-    /// the roster counts only if this machine's clock shows it to be dated ahead, since that date may be a bound.
-    pub fn last_certified(&self, ledger: &Ledger, player: PeerId) -> Date {
-        let own = ledger.roster.find(player).and_then(|(_, it)| it.validity).map(|it| it.issued);
-        let seen = ledger.gate.certified_by(player);
-        own.max(self.today.filter(|&it| it < seen).map(|_| seen)).unwrap_or_default()
-    }
-
-    /// Fails if a ban leaves its player in.
-    pub fn check_ban(&self, ledger: &Ledger, ban: &Revocation) -> Result<(), Rejected> {
-        let certified = self.last_certified(ledger, ban.player);
-        if certified > ban.issued && Some(certified) > ledger.gate.revoked_through(ban.player) {
-            return Err(Rejected::CertifiedLater(certified));
-        }
-        let is_last = ledger.roster.find(ban.player).is_some_and(|it| ledger.roster.is_last(it.0));
-        if is_last { Err(Rejected::LastVoter) } else { Ok(()) }
     }
 }

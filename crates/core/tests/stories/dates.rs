@@ -123,6 +123,18 @@ fn a_ban_is_refused_until_it_covers_a_certificate_that_was_signed_on_a_clock_tha
 }
 
 #[test]
+fn so_is_one_that_is_signed_on_a_slow_clock_while_its_player_is_away() {
+    let mut village = certified(&[DAY; 3]);
+    village.with(2, Peer::leave);
+    village.run(15.0);
+    let command = ban(&village, 2, TODAY_S - 600);
+    assert_eq!(
+        enact(&mut village, 0, &command),
+        Err(Rejected::CertifiedLater(Date(TODAY_S * 1000)))
+    );
+}
+
+#[test]
 fn the_only_voter_cannot_be_banned() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     let command = ban(&village, 0, TODAY_S);
