@@ -10,6 +10,8 @@
 
 **What a reader still changes.** A stream that follows the clock has the folder note that time was told, whichever token it shows. Without that, a reader's wake-ups could be given up unannounced.
 
+**A fault of the first fix.** Readers no longer took turns, so a second independent model filled 2 GiB by hanging up on many calls. They take turns again, apart from the game. The test is `calls_for_a_snapshot_that_are_given_up_do_not_pile_up_in_memory`.
+
 **Cost.** The copy takes up to 256 MiB of disk until the peer stops.
 
 **Test.** `the_read_token_gets_the_sealed_snapshot_and_does_not_speak_for_a_game`.

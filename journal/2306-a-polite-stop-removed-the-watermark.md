@@ -8,6 +8,8 @@
 
 **Fix.** The file stays. Where root used to remove it, it is renamed and made readable by all. Under that name it can show a log to be old, and never vouches for one, since a later run by another user cannot move it.
 
+**A hole in the first fix.** A second independent model came back for a visit with no vote, which replaced or hid the renamed file. A count of no votes now does neither.
+
 **Cost.** One page of memory stays in use for each key until a reboot.
 
 **Limit.** A log from before its founder's first vote has no count, so no watermark shows it to be old. To call every such log old would also refuse a second migration of one folder.

@@ -63,6 +63,12 @@ pub enum Rejected {
          Call the roll again, or leave it out with --ignore"
     )]
     PeerBack(PeerId),
+    /// This other peer runs, and the roll call could not ask it how far its history goes.
+    #[error(
+        "{0} runs, but makes no link with this peer, so it may have a longer history; nothing was changed. \
+         See this peer's status for the reason, or leave that one out with --ignore"
+    )]
+    PeerRefuses(PeerId),
     /// The peer has no vote key.
     #[error(
         "the peer that recovers a world must vote; start it again without follow-only, \

@@ -282,7 +282,10 @@ impl Coded for CommandError {
             ) => ErrorCode::BadRequest,
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
             Self::Rejected(
-                Rejected::NotHolding | Rejected::PeerAhead(_) | Rejected::PeerBack(_),
+                Rejected::NotHolding
+                | Rejected::PeerAhead(_)
+                | Rejected::PeerBack(_)
+                | Rejected::PeerRefuses(_),
             ) => ErrorCode::NotHolding,
             Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
             Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,

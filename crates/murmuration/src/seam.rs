@@ -86,6 +86,8 @@ pub enum Incoming {
     /// A holder of our invite that we dialled has this other version of the link protocol. With none, all
     /// that had one have since made a link.
     OtherVersion(Option<u32>),
+    /// This peer is one of those, so it runs although it answers nothing.
+    Unintelligible(PeerId),
     /// A peer that we dialled is in a world of the same file, and of another founding.
     OtherFounding(PeerId),
     /// A peer closed our link because of our certificate.

@@ -541,7 +541,14 @@ fn a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy() {
         crate::owner::accepted(&a, b"accepted");
         a.process.signal("TERM");
         a.process.wait();
-        drop(b);
+        if let Some(b) = b {
+            // Runs that cast no vote must not erase the count.
+            for signal in ["TERM", "KILL"] {
+                let mut a = world.start("a", &format!("--follow-only --join {}", b.contact)).live();
+                a.process.signal(signal);
+                a.process.wait();
+            }
+        }
         world.shell("rm -r a/log && mv older a/log && mv vote-key a");
         world.shell("cat stamp > same && rm a/stamp && ln same a/stamp");
         assert_eq!(world.start("a", "").status()["is_copy"], true);

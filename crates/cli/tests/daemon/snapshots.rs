@@ -189,3 +189,31 @@ fn the_read_token_gets_the_sealed_snapshot_and_does_not_speak_for_a_game() {
     }
     assert!(wrong.status()["desync"].is_object());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn calls_for_a_snapshot_that_are_given_up_do_not_pile_up_in_memory() {
+    use std::io::Write;
+
+    const KIB: usize = 32 << 10;
+    let world = World::new();
+    let peer = world.found("a");
+    peer.publish_all(&payloads(1, 1));
+    put(&peer, 1, &state("large", KIB << 10));
+    let peak_kib = || -> usize {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", peer.process.0.id())).unwrap();
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let (before, token) =
+        (peak_kib(), std::fs::read_to_string(world.path("a/api-read-token")).unwrap());
+    let request =
+        format!("GET /v1/snapshot HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", token.trim());
+    for _ in 0..40 {
+        let mut link = std::net::TcpStream::connect(&peer.api).unwrap();
+        link.write_all(request.as_bytes()).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    assert_eq!(get(&peer, 0).0, 1);
+    assert!(peak_kib() < before + 4 * KIB, "{before} KiB grew to {}", peak_kib());
+}

@@ -29,6 +29,11 @@ impl Watermark {
         numbers.map(u64::to_le_bytes).as_flattened().try_into().expect("three numbers")
     }
 
+    /// Whether it counts any vote. No log is behind one that does not.
+    pub fn has_votes(self) -> bool {
+        self.votes > 0
+    }
+
     /// The reverse of [`to_bytes`](Self::to_bytes).
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (&[series, votes, from], []) = bytes.as_chunks() else { return None };

@@ -48,7 +48,7 @@ pub(crate) struct RollCalls {
     /// The last round that it has checked, and since when it has waited there for witnesses.
     unwitnessed: Option<(Round, Time)>,
     /// The last peer that turned this one away, why, and when.
-    refusal: Option<(PeerId, Barred, Time)>,
+    refusal: Option<(PeerId, Option<Barred>, Time)>,
 }
 
 /// One round of questions.
@@ -116,14 +116,14 @@ impl RollCalls {
         self.fetched = Some(now);
     }
 
-    pub fn on_refusal(&mut self, now: Time, by: PeerId, why: Barred) {
+    pub fn on_refusal(&mut self, now: Time, by: PeerId, why: Option<Barred>) {
         if !self.ignored.contains(&by) {
             self.refusal = Some((by, why, now));
         }
     }
 
     /// A peer that seems missing only because it turns this one away, and its reason.
-    pub fn refusal(&self, now: Time) -> Option<(PeerId, Barred)> {
+    pub fn refusal(&self, now: Time) -> Option<(PeerId, Option<Barred>)> {
         let (by, why, then) = self.refusal?;
         (now.since(then) < REFUSAL_LIFE && !self.ignored.contains(&by)).then_some((by, why))
     }
@@ -237,8 +237,10 @@ impl RollCalls {
         // With these the council may have its quorum, and seal the next round at any moment.
         let dismissed = roll.survivors.iter().find(|it| terms.leaves_out(it)).map(|it| it.id);
         let unasked = heard.find(|link| roll.missing.iter().any(|it| it.id == link.peer));
-        let refuser = self.refusal(net.now).map(|(by, _)| by);
-        let back = dismissed.or(unasked.map(|it| it.peer)).or(refuser);
+        if let Some((by, _)) = self.refusal(net.now).filter(|it| call.poll.answer(it.0).is_none()) {
+            return Err(Rejected::PeerRefuses(by));
+        }
+        let back = dismissed.or(unasked.map(|it| it.peer));
         back.map_or(Ok(()), |it| Err(Rejected::PeerBack(it)))
     }
 }

@@ -146,9 +146,9 @@ fn a_peer_that_is_turned_away_says_so_and_neither_advises_nor_takes_a_recovery()
     let mut village = Village::of(3);
     village.isolate(&[0]);
     village.run(5.0);
-    village.with(0, |peer, now| peer.handle_refusal(now, identity(1).id(), Barred::Revoked));
+    village.with(0, |peer, now| peer.handle_refusal(now, identity(1).id(), Some(Barred::Revoked)));
     let roll = roll_without(&mut village, &[]);
     let reason = village.reason(0);
     assert!(reason.contains("turns it away") && !reason.contains("recovery"), "{reason}");
-    assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerBack(identity(1).id())));
+    assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerRefuses(identity(1).id())));
 }

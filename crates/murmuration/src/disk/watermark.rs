@@ -40,9 +40,10 @@ impl WatermarkFile {
         let mut open = || {
             let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
             file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
-            match Watermark::from_bytes(&bytes) {
-                Some(last) => peer.check_log(last),
-                None => handed_over(&path).into_iter().for_each(|it| peer.check_log_loosely(it)),
+            let last = Watermark::from_bytes(&bytes);
+            last.into_iter().for_each(|it| peer.check_log(it));
+            if !last.is_some_and(Watermark::has_votes) {
+                handed_over(&path).into_iter().for_each(|it| peer.check_log_loosely(it));
             }
             let is_roots_setup = is_first_run && file.as_ref().map_or(Ok(false), is_roots)?;
             let mut this = Self { path: path.clone(), file, stored: None, is_roots_setup };
@@ -71,6 +72,10 @@ impl WatermarkFile {
         if let Some(file) = &self.file
             && (self.is_roots_setup || (is_off_roster && is_roots(file)?))
         {
+            // An earlier one that was handed over shows more.
+            if !self.stored.is_some_and(Watermark::has_votes) {
+                return self.remove();
+            }
             #[cfg(unix)]
             file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o444))?;
             fs::rename(&self.path, self.path.with_extension(HANDED_OVER))?;

@@ -298,7 +298,12 @@ impl Router {
                 News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
                 News::Answered(Far::Peer(by)) => self.incoming.push_back(Incoming::Answered(by)),
-                News::OtherVersion(its) => self.incoming.push_back(Incoming::OtherVersion(its)),
+                News::OtherVersion(other) => {
+                    if let Some((Far::Peer(peer), _)) = other {
+                        self.incoming.push_back(Incoming::Unintelligible(peer));
+                    }
+                    self.incoming.push_back(Incoming::OtherVersion(other.map(|(_, its)| its)))
+                }
                 News::OtherFounding(Far::Peer(by)) => {
                     self.incoming.push_back(Incoming::OtherFounding(by))
                 }

@@ -342,8 +342,7 @@ fn a_record_with_a_true_checksum_that_does_not_decode_fails_its_read_and_sets_no
     growing.grow(12, 0);
     let first = &growing.log.segments[0];
     let (number, at) = (first.number, &first.checkpoints[0]);
-    let (round, place) =
-        (at.round, frame::Place { salt: first.header.salt, offset: at.bytes.start });
+    let place = frame::Place { salt: first.header.salt, offset: at.bytes.start };
     lock(&growing.disk.0).files.entry(number).and_modify(|(bytes, _)| {
         let whole = &mut bytes[at.bytes.start as usize..at.bytes.end as usize];
         let (frame, body) = whole.split_at_mut(FRAME_BYTES);
@@ -352,6 +351,6 @@ fn a_record_with_a_true_checksum_that_does_not_decode_fails_its_read_and_sets_no
         let checksum = place.checksum(&frame[..12]);
         frame[12..].copy_from_slice(&checksum.to_le_bytes());
     });
-    assert!(growing.log.look(|log| log.read(Read::Checkpoint(round))).unwrap().is_err());
+    assert!(growing.log.look(|log| log.checkpoint_checksum_at(Position(0))).unwrap().is_err());
     assert!(lock(&growing.disk.0).aside.is_empty());
 }

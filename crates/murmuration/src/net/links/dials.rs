@@ -127,7 +127,7 @@ impl Links {
                     if self.of_other_version.len() < MAX_CONNECTIONS {
                         self.of_other_version.insert(far);
                     }
-                    self.news.push_back(News::OtherVersion(Some(its)));
+                    self.news.push_back(News::OtherVersion(Some((far, its))));
                 } else if let Some(target) = self.end_knock(far, nonce, path)
                     && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
                     && let config = self.settings.dialling(far.purpose(), pass)

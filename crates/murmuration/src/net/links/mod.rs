@@ -58,7 +58,7 @@ pub enum News {
     Refused(Far),
     /// A link whose dial had failed has had a true answer.
     Answered(Far),
-    OtherVersion(Option<u32>),
+    OtherVersion(Option<(Far, u32)>),
     OtherFounding(Far),
     Barred(Far, Barred),
 }

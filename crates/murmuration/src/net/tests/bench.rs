@@ -196,7 +196,7 @@ impl Internet {
                     host.refused_by.insert(by);
                 }
                 Incoming::Answered(by) => _ = host.refused_by.remove(&by),
-                Incoming::OtherVersion(_) => {}
+                Incoming::OtherVersion(_) | Incoming::Unintelligible(_) => {}
                 Incoming::Barred(_, why) => host.barred = Some(why),
                 Incoming::Moved { .. } => host.moves += 1,
             }
