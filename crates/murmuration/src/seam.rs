@@ -49,6 +49,9 @@ pub trait Transport: Send {
     /// Says which contacts the player and the world's owner now name.
     fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
 
+    /// Ends the pauses between dials of addresses that have not answered.
+    fn knock_afresh(&mut self) {}
+
     /// Says where others can dial this peer from now on. With none, that is its own address again.
     fn advertise(&mut self, _addr: Option<SocketAddr>) {}
 

@@ -90,3 +90,22 @@ fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
     fs::write(first.unwrap(), bytes).unwrap();
     world.start("a", "--trust-folder").live();
 }
+
+/// The survivor is only a socket, so that it cannot call first.
+#[test]
+fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
+    let world = World::new();
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    let address = b.listen().to_owned();
+    drop((a, b));
+    let survivor = std::net::UdpSocket::bind(address).unwrap();
+    survivor.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
+    let a = world.start("a", "");
+    let is_knocked_at = || survivor.recv(&mut [0; 2048]).is_ok();
+    eventually("it dials", || is_knocked_at().then_some(()));
+    // Each later pause would be longer still.
+    while is_knocked_at() {}
+    a.call("POST /v1/roll-call", &[], b"").ok();
+    assert!((0..3).all(|_| is_knocked_at()));
+}

@@ -228,10 +228,16 @@ fn the_last_one_to_suspend_rests_only_while_nobody_who_plays_needs_its_seat() {
         assert!(village.with(friend, |peer, _| peer.is_resting()));
     }
     village.with(0, Peer::resume);
+    let until = village.now + std::time::Duration::from_secs(3);
+    village.censor = Some(Box::new(move |now, _, datagram| {
+        use murmuration_core::wire::{Frame, Message};
+        let applies = |it| matches!(it, Frame::Message(Message::Apply(_)));
+        now < until && Frame::parse(datagram).flatten().any(applies)
+    }));
+    village.run(2.0);
     let may_sleep = (0..3000).any(|_| {
         village.run(0.01);
-        village.phase(0) == murmuration_core::Phase::Live
-            && village.with(1, |peer, _| peer.is_resting())
+        village.with(1, |peer, _| peer.is_resting())
     });
     village.cut_power(1);
     village.run(5.0);

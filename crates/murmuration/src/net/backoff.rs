@@ -120,10 +120,18 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
         self.older.remove(&target.key_at_host);
     }
 
+    /// Ends every pause. This allows no more knocks than a restart would, so only the peer's operator may cause it.
+    pub fn start_over(&mut self, now: Instant) {
+        for record in self.recent.values_mut().chain(self.older.values_mut()) {
+            let (borrowed, has_answered) = (record.borrowed.and(Some(now)), record.has_answered);
+            *record = Record { borrowed, has_answered, ..Record::default() };
+        }
+    }
+
     /// Whether a host has been knocked at, or has had a connection.
     pub fn has_met(&mut self, host: impl Hash) -> bool {
         let record = self.get(self.hasher.hash_one(host));
-        record.has_answered || record.unanswered > 0
+        record.has_answered || record.borrowed.is_some()
     }
 
     fn get(&mut self, name: u64) -> Record {

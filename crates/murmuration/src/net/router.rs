@@ -103,6 +103,11 @@ impl Router {
         }
     }
 
+    /// As [`Transport::knock_afresh`](crate::seam::Transport::knock_afresh).
+    pub fn knock_afresh(&mut self, now: Instant) {
+        self.links.knock_afresh(now);
+    }
+
     /// The address and relay that others should use.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         self.contact

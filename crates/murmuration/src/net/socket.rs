@@ -257,6 +257,10 @@ impl Transport for Socket {
         self.router.send(Instant::now(), to, route, datagram);
     }
 
+    fn knock_afresh(&mut self) {
+        self.router.knock_afresh(Instant::now());
+    }
+
     fn set_roots(&mut self, roots: &murmuration_core::Roots) {
         self.router.set_roots(roots);
     }

@@ -43,9 +43,8 @@ impl Membership {
     /// Takes whether this leaver [must stay](Self::must_stay). Returns whether it is suspended, and so must not stop.
     pub fn review_rest(&mut self, cx: &Context, ledger: Option<&Ledger>, must_stay: bool) -> bool {
         let member = |id| ledger?.roster.find(id).map(|it| it.1).filter(|it| it.until.is_none());
-        let plays_on = |(_, link): (_, &Link)| {
-            link.alive && !link.heartbeat.flags.leaving && member(link.peer).is_some()
-        };
+        // That includes a friend who is still on its way back to the roster.
+        let plays_on = |(_, link): (_, &Link)| link.alive && !link.heartbeat.flags.leaving;
         // The last one out rests in its seat, which is needed again as soon as another comes back.
         let is_needed = member(cx.me).is_some() && (must_stay || cx.net.links().any(plays_on));
         self.rest = self.rest.map(|rest| match rest {

@@ -48,6 +48,10 @@ impl Links {
         self.backoff.target(path.host(), path.first_hop().port(), key, is_given)
     }
 
+    pub fn knock_afresh(&mut self, now: Instant) {
+        self.backoff.start_over(now);
+    }
+
     /// Starts to knock along `path`, unless the link is being dialled that way already.
     pub fn dial(&mut self, now: Instant, far: Far, path: Path, is_given: bool) {
         if let Some(link) = self.links.get(&far)
