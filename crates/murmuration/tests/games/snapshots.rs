@@ -228,4 +228,5 @@ fn a_call_for_a_snapshot_that_is_given_up_does_not_end_a_desync() {
     until(|| answer(ann.read_snapshot(Position(0))).unwrap().is_some());
     let next = answer(ann.put_snapshot(Position(2), "still wrong"));
     assert_eq!(next.map_err(|it| it.code()), Err(ErrorCode::Desync));
+    assert!(ann.status().desync.is_some());
 }
