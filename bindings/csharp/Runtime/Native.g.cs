@@ -661,7 +661,7 @@ namespace Murmuration
         /// </summary>
         Resuming,
         /// <summary>
-        ///  its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
+        ///  its folder is a copy or its log has lost its end to damage, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
         /// </summary>
         FolderIsCopy,
         /// <summary>

@@ -306,7 +306,7 @@ enum MurmurationCause
   MURMURATION_CAUSE_STALLED,
   // the world has resumed, and is sealing the rounds that were open
   MURMURATION_CAUSE_RESUMING,
-  // its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
+  // its folder is a copy or its log has lost its end to damage, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
   MURMURATION_CAUSE_FOLDER_IS_COPY,
   // a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, and a checkpoint to trust if that does not help; or start it once with its folder trusted if that peer is wrong or gone for good
   MURMURATION_CAUSE_FOLDER_IS_BEHIND,
