@@ -264,8 +264,8 @@ fn a_peer_that_is_started_after_its_ban_stops_and_says_why() {
     world.succeeds(&format!("world contacts --world world --add {}", a.contact));
     let [_b, _c, away, killed] = world.join_all(["b", "c", "away", "killed"], &a);
     drop(away);
-    // It would otherwise take its first contact as given for the next start too.
-    fs::remove_file(world.path("away/way-in")).unwrap();
+    // So young a member would otherwise take these contacts as given for its next start.
+    _ = ["away/way-in", "away/way-back"].map(|name| fs::remove_file(world.path(name)));
     for name in ["away", "killed"] {
         let key = world.succeeds(&format!("id --data {name}"));
         world.orders(&format!("world ban --world world --data killed --player {key}"));

@@ -202,3 +202,14 @@ fn a_founder_cannot_lead_a_newcomer_into_a_second_history_while_the_lasting_cont
     assert!(village.story(newcomer).is_empty());
     assert_eq!(status(&mut village, newcomer).cause, Cause::LastingContactsSilent);
 }
+
+#[test]
+#[should_panic(expected = "it passes for the latest")]
+fn known_issue_no_watermark_shows_a_log_from_before_its_founders_first_vote_to_be_old() {
+    let mut village = Village::of(1);
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk.truncate(1);
+    village.start(0, 0);
+    assert!(village.with(0, |peer, now| peer.status(now).is_copy), "it passes for the latest");
+}

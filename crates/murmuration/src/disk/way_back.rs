@@ -225,6 +225,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the noted member is not called")]
+    fn known_issue_bare_contacts_hide_the_noted_members_in_a_world_with_no_lasting_contacts() {
+        let folder = Folder::new();
+        folder.note(1);
+        let mut options = Options::new(folder.1.clone(), folder.0.path());
+        options.join.push(contact(2));
+        recall(&mut options, &[]);
+        assert!(options.join.contains(&contact(1)), "the noted member is not called");
+    }
+
+    #[test]
     fn a_newcomer_with_a_log_goes_by_its_last_ticket() {
         let folder = Folder::new();
         folder.start(false, &[], Some(1));

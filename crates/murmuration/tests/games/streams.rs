@@ -74,3 +74,18 @@ fn a_newcomer_that_has_skipped_to_a_position_gives_it_the_same_place_as_the_othe
     assert!(matches!(first, Delivery::Gap(Gap::Lost { .. })), "{first:?}");
     assert_eq!(bob.place(), ann.place());
 }
+
+#[test]
+#[should_panic(expected = "an earlier event follows")]
+fn known_issue_a_reader_that_changes_peers_is_not_told_that_its_wake_up_was_given_up() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    let (mut stream, due) = (bob.subscribe(bob.place()), bob.time() + Duration::from_secs(10));
+    stream.wake_at(due);
+    assert_eq!(next_item(&mut stream).unwrap(), Delivery::Time(due));
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["a bid"]);
+    assert!(next(&mut ann.subscribe(stream.bookmark())).is_err(), "an earlier event follows");
+}
