@@ -264,8 +264,6 @@ fn a_peer_that_is_started_after_its_ban_stops_and_says_why() {
     world.succeeds(&format!("world contacts --world world --add {}", a.contact));
     let [_b, _c, away, killed] = world.join_all(["b", "c", "away", "killed"], &a);
     drop(away);
-    // So young a member would otherwise take these contacts as given for its next start.
-    _ = ["away/way-in", "away/way-back"].map(|name| fs::remove_file(world.path(name)));
     for name in ["away", "killed"] {
         let key = world.succeeds(&format!("id --data {name}"));
         world.orders(&format!("world ban --world world --data killed --player {key}"));
@@ -273,14 +271,12 @@ fn a_peer_that_is_started_after_its_ban_stops_and_says_why() {
     drop(killed);
     let banned = a.status()["round"].as_u64().unwrap();
     eventually("they are cut off", || (a.status()["round"].as_u64()? > banned + 130).then_some(()));
-    std::thread::scope(|scope| {
-        for name in ["away", "killed"] {
-            let run =
-                format!("run --world world --data {name} --api 127.0.0.1:0 --listen 127.0.0.1:0");
-            let world = &world;
-            scope.spawn(move || world.fails(&run, "revoked"));
-        }
-    });
+    let run = "run --world world --api 127.0.0.1:0 --listen 127.0.0.1:0 --data";
+    world.fails(&format!("{run} away"), "revoked");
+    // The other has its ban in its log, and needs nobody's word.
+    let (key, _) = a.contact.split_once('@').unwrap();
+    world.succeeds(&format!("world contacts --world world --remove {key}"));
+    world.fails(&format!("{run} killed"), "revoked");
 }
 
 #[test]
