@@ -103,6 +103,11 @@ impl Router {
         }
     }
 
+    /// As [`Transport::knock_afresh`](crate::seam::Transport::knock_afresh).
+    pub fn knock_afresh(&mut self, now: Instant) {
+        self.links.knock_afresh(now);
+    }
+
     /// The address and relay that others should use.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         self.contact
@@ -298,7 +303,12 @@ impl Router {
                 News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
                 News::Answered(Far::Peer(by)) => self.incoming.push_back(Incoming::Answered(by)),
-                News::OtherVersion(its) => self.incoming.push_back(Incoming::OtherVersion(its)),
+                News::OtherVersion(other) => {
+                    if let Some((Far::Peer(peer), _)) = other {
+                        self.incoming.push_back(Incoming::Unintelligible(peer));
+                    }
+                    self.incoming.push_back(Incoming::OtherVersion(other.map(|(_, its)| its)))
+                }
                 News::OtherFounding(Far::Peer(by)) => {
                     self.incoming.push_back(Incoming::OtherFounding(by))
                 }
