@@ -11,6 +11,9 @@ const MAX_SORTED_KEYS = 100;
 /** An array may have holes until its rule ends, but a loop over billions of them would stop every game. */
 const MAX_HOLES = 2 ** 20;
 
+/** `{ ...borrowed }` copies this key too. It has the order in which the fields were added, which a snapshot keeps. */
+export const ORDER = Symbol("order");
+
 export const isObject = (value: unknown): value is object => typeof value === "object" && value !== null;
 export const isIndex = (key: string): boolean => String(Number(key) >>> 0) === key && Number(key) < 2 ** 32 - 1;
 export const hole = (): TypeError => new TypeError("an array in the state cannot have holes");
@@ -60,7 +63,12 @@ export const isBorrowed = (value: object): boolean => loans.has(value);
 /** An object's keys, in the order in which a snapshot has them. */
 export function savedKeys(value: object): string[] {
   const added = loans.get(value)?.values;
-  return added?.size ? [...new Set([...added.keys(), ...Object.keys(value)])] : Object.keys(value);
+  if (added?.size) return [...new Set([...added.keys(), ...Object.keys(value)])];
+  const keys = Object.keys(value);
+  const order: string[] = (Reflect.get(value, ORDER) ?? []).filter((it: string) => !isIndex(it) && Object.hasOwn(value, it));
+  const sorted = [...order].sort();
+  const start = keys.indexOf(sorted[0]);
+  return sorted.every((it, at) => keys[start + at] === it) ? keys.map((it, at) => order[at - start] ?? it) : keys;
 }
 
 /** A value that the running rule has stored, as the rule reads it. */
@@ -75,20 +83,22 @@ export function borrow(value: any): any {
     value.forEach(borrow);
     Reflect.setPrototypeOf(value, lentArray);
   } else if (isData(value) && Reflect.setPrototypeOf(value, lentObject)) {
-    loans.get(value)!.values = new Map(Object.entries(value));
+    loans.get(value)!.values = new Map(savedKeys(value).map((key) => [key, Reflect.get(value, key)]));
+    Object.defineProperty(value, ORDER, { get: () => [...(loans.get(value)?.values.keys() ?? [])], set() {}, enumerable: true, configurable: true });
     placeLast(value, Object.keys(value).sort());
   } else if (isData(value)) Object.values(value).forEach(borrow); // it is frozen, and its parts may not be
   return value;
 }
 
 function addField(object: object, key: string | symbol, value: unknown): boolean {
+  if (key === ORDER) return true;
   requireKey(object, key, value);
   const loan = loans.get(object);
   if (!loan) return define(object, key, value); // a copy that took its original's prototype
   loan.values.delete(key);
   loan.values.set(key, value);
   if (!loan.view && loan.values.size > MAX_SORTED_KEYS) {
-    loan.view = new Proxy(object, { ownKeys: sortedKeys, set: (it, name, given) => Reflect.set(it, name, given) });
+    loan.view = new Proxy(object, { ownKeys: (it) => [...sortedKeys(it), ORDER], set: (it, name, given) => Reflect.set(it, name, given) });
     targets.set(loan.view, object);
   }
   const later = loan.view || isIndex(key) ? [] : Object.keys(object).filter((it) => it > key);
@@ -116,7 +126,7 @@ export function giveBack(): void {
       object.length = (before as unknown[]).length;
       (before as unknown[]).forEach((it, at) => (object[at] = it));
     } else {
-      for (const key of Object.keys(object)) Reflect.deleteProperty(object, key);
+      for (const key of Reflect.ownKeys(object)) Reflect.deleteProperty(object, key);
       Object.defineProperties(object, before as PropertyDescriptorMap);
     }
   }

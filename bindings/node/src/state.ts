@@ -6,7 +6,7 @@
  */
 
 import { Mark, requireUnchanged } from "./builtins.js";
-import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, requireKey, savedKeys, sortedKeys, targets } from "./loans.js";
+import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, ORDER, requireKey, savedKeys, sortedKeys, targets } from "./loans.js";
 
 /** The levels of one value that a rule stores. */
 const MAX_VALUE_DEPTH = 64;
@@ -43,6 +43,7 @@ function write(target: any, key: string, value: unknown): void {
 
 function change(target: any, key: string | symbol, value: unknown): true {
   if (!running) throw new TypeError("only a rule may change the state; make a move instead");
+  if (key === ORDER) return true;
   requireKey(target, key, value);
   borrow(value);
   const before = running.changes.get(target) ?? new Map<string, unknown>();

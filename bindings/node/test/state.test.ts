@@ -206,3 +206,9 @@ test("a snapshot has the bytes that release 427adc4f wrote, and those load", () 
   assert.equal(game.save(), pinned);
   assert.equal(game.restarted().save(), pinned);
 });
+
+test("a copy of an object that the same rule has stored is saved as release 427adc4f saved it", () => {
+  const game = playing("this.d.x = { price: 1, level: 2 }; this.l.push({ id: 0, ...this.d.x, at: 3 }); Object.assign(this.d, (this.z = { y: 1 }))");
+  game.play(0, 0);
+  assert.equal(game.save(), '{"d":{"x":{"price":1,"level":2},"y":1},"l":[{"id":0,"price":1,"level":2,"at":3}],"z":{"y":1}}');
+});

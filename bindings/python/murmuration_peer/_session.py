@@ -131,7 +131,8 @@ class Session(Generic[G]):
 
     def activate(self, owner_key: Path) -> Move:
         """Has the whole world play by this game's newest rules, given the owner's key file."""
-        return self._post({"activate": fspath(owner_key)})
+        with signals_held():
+            return self._post({"activate": fspath(owner_key)})
 
     def update(self) -> list[News]:
         """Applies what has come, for a few milliseconds at most. Call it once a frame."""
@@ -231,7 +232,7 @@ class Session(Generic[G]):
             return ask(self.peer._calls, self._shell, verb, request)
 
     def _post(self, request: dict[str, Any]) -> Move:
-        with self.lock, signals_held():
+        with self.lock:
             made = Move(self, self._ask("call", request))
             self._open[made.id] = made
             self.unsettled += 1

@@ -46,10 +46,13 @@ class Encoder:
         if kind in LISTS:
             return self._all(value, room)
         if kind is dict or isinstance(value, StoredDict):
-            keys, values = self._keys(value, room), self._all(value.values(), room)
-            if "$" not in value and set(map(type, keys)) <= {str}:
-                return dict(zip(keys, values, strict=True))
-            return {"$": ["dict", keys, values]}
+            if "$" in value or not set(map(type, value)) <= {str}:
+                return {"$": ["dict", self._keys(value, room), self._all(value.values(), room)]}
+            if room is None:
+                return {
+                    k: it if type(it) in PLAIN else self.value(it, None) for k, it in value.items()
+                }
+            return {_checked(k): self.value(it, room) for k, it in value.items()}
         if kind is tuple:
             return {"$": ["tuple", self._all(value, room)]}
         if kind in SETS:
