@@ -1,0 +1,9 @@
+# A migration read sets in hash order
+
+**Found by** an independent model that tested the game layer. Three players had three states straight after a patch.
+
+**The cause.** `migrate` got a deep copy, whose sets were built-in ones. In Node.js its keys were not sorted.
+
+**The fix.** Within a rule, a copy of a stored set is a sorted subclass of `set`, and so is the result of an operator. The new state is borrowed while it is filled. Python 3.14 printed that subclass in hash order, so it has a `__repr__` of its own.
+
+**The test.** The property test in `bindings/python/tests/test_state.py`, and "a migration reads sorted keys…" in `bindings/node/test/state.test.ts`.
