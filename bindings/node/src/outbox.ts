@@ -10,7 +10,7 @@ import type { IncomingMessage } from "node:http";
 import { json } from "node:stream/consumers";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
-import { numberedKeys } from "./keys.js";
+import { NumberedKeys } from "./keys.js";
 import { type Receipt, Refused, Unknown } from "./types.js";
 
 const MAX_EVENTS = 1000;
@@ -54,7 +54,7 @@ interface Flight {
 
 /** Publishes in the order of its calls. */
 export class Outbox {
-  readonly #nextKey = numberedKeys();
+  readonly #keys = new NumberedKeys();
   #queue: Call[] = [];
   #isSending = false;
 
@@ -74,7 +74,7 @@ export class Outbox {
       throw new Refused("bad_request", `a topic takes 1 to ${MAX_TOPIC_BYTES} bytes of UTF-8, with no control character`);
     }
     const payload = Buffer.from(data).toString("base64");
-    const key = given === undefined ? this.#nextKey() : Buffer.from(given).toString();
+    const key = given === undefined ? this.#keys.next() : Buffer.from(given).toString();
     const call = { payload, topic, key, isKeyGiven: given !== undefined, inDoubt: false };
     const outcome = new Promise<Receipt>((resolve, reject) => {
       this.#queue.push({ ...call, deadline: performance.now() + this.timeoutMs, resolve, reject });
@@ -176,6 +176,7 @@ export class Outbox {
         const unknown = new Unknown("unknown", `the event is still pending: ${state}; ask again with its key`);
         call.reject(Object.assign(unknown, { key: call.key }));
       } else {
+        this.#keys.heed(error);
         call.reject(new Refused(error, message, retry_after_ms));
       }
     }

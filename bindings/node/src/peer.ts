@@ -1,7 +1,7 @@
 /** A peer inside this program. */
 
 import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
-import { numberedKeys } from "./keys.js";
+import { NumberedKeys } from "./keys.js";
 import { loadNative } from "./native.js";
 import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
@@ -147,7 +147,7 @@ export class Peer implements AsyncDisposable {
   /** Resolves when the peer has stopped, with a sentence that says why. */
   stopped!: Promise<string>;
   readonly #call: Call;
-  readonly #nextKey = numberedKeys();
+  readonly #keys = new NumberedKeys();
   #streams = 0;
   #ending = false;
 
@@ -228,10 +228,11 @@ export class Peer implements AsyncDisposable {
     const { key, topic, signal } = typeof how === "string" ? { key: how, topic: undefined, signal: undefined } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
-    const keyed = { key: key ?? this.#nextKey(), is_key_new: key === undefined };
+    const keyed = { key: key ?? this.#keys.next(), is_key_new: key === undefined };
     try {
       return (await this.#call({ call: "publish", topic, ...keyed }, { data, signal })).ok;
     } catch (error) {
+      if (error instanceof Refused) this.#keys.heed(error.code);
       if (error !== signal?.reason) throw error;
       const unknown = new Unknown("unknown", "the wait was aborted, and the event is still on its way");
       throw Object.assign(unknown, { key: keyed.key, cause: error });

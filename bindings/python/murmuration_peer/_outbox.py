@@ -97,6 +97,7 @@ class Outbox:
                 advice = f"1 to {_MAX_TOPIC_BYTES} bytes of UTF-8, with no control character"
                 call.outcome.set_exception(Refused("bad_request", f"a topic takes {advice}"))
                 return own_key, call.outcome
+            call.outcome.add_done_callback(self._keys.heed)
             self._queue.append(call)
             if not self._is_sending:
                 threading.Thread(target=self._send_all, daemon=False).start()

@@ -1,10 +1,11 @@
 """A key or a name means the same by every route, and a call is denied only by who can know."""
 
+import itertools
 import re
 from pathlib import Path
 
 import pytest
-from conftest import Daemon
+from conftest import Daemon, wait_until
 
 from murmuration_peer import Client, Peer, Refused, Unknown
 
@@ -95,4 +96,19 @@ def test_the_keys_that_are_made_up_are_numbered(peers: list[Daemon], tmp_path: P
         assert re.fullmatch(r"seq\.[0-9a-f]{32}\.0", first.key)
         assert second.key == first.key[:-1] + "1"
         assert [first.result().position, second.result().position] == [1, 2]
+    peer.stop()
+
+
+def test_a_program_whose_numbers_go_back_gets_no_old_receipt(
+    peers: list[Daemon], tmp_path: Path
+) -> None:
+    peer, client = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE), peers[0].client
+    peer.wait_until_live(120)
+    for publisher, keys in ((peer, peer._keys), (client, client._outbox._keys)):
+        assert [publisher.publish("pay").result().position for _ in range(2)] == [1, 2]
+        keys._runs = {it: (run, itertools.count()) for it, (run, _) in keys._runs.items()}
+        with pytest.raises(Refused):
+            publisher.publish("pay").result()
+        wait_until(lambda: not keys._runs)  # noqa: B023
+        assert publisher.publish("pay").result().position == 3
     peer.stop()
