@@ -7,7 +7,7 @@
 
 // The rule may have replaced these.
 const { defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, setPrototypeOf } = Reflect;
-const { is, keys: enumerableKeys } = Object;
+const { hasOwn, is, keys: enumerableKeys } = Object;
 
 /** An object, and what it held at some moment. */
 export class Mark {
@@ -15,24 +15,33 @@ export class Mark {
   readonly #enumerable: number;
   readonly #properties = new Map<string | symbol, PropertyDescriptor>();
   readonly #keys: string[] = [];
+  /** The accessors, which can only be deleted. */
+  readonly #fixed: (string | symbol)[] = [];
   readonly #values: unknown[] = [];
 
-  constructor(readonly object: any) {
+  /** If it `mayGrow`, a key that has no value yet may be given one, as a table is that a class builds at its first use. */
+  constructor(
+    readonly object: any,
+    readonly mayGrow = false,
+  ) {
     [this.#prototype, this.#enumerable] = [getPrototypeOf(object), enumerableKeys(object).length];
     for (const key of ownKeys(object)) {
       const property = getOwnPropertyDescriptor(object, key)!;
       this.#properties.set(key, property);
-      if (typeof key !== "string" || !property.writable) continue;
+      if (property.get) this.#fixed.push(key);
+      if (typeof key !== "string" || !property.writable || (mayGrow && property.value == null)) continue;
       this.#keys.push(key);
       this.#values.push(property.value);
     }
   }
 
-  /** Whether an assignment has changed the object since. */
+  /** Whether an assignment or a deletion has changed the object since. */
   get isStale(): boolean {
     const object = this.object;
     for (let at = 0; at < this.#keys.length; at++) if (!is(object[this.#keys[at]], this.#values[at])) return true;
-    return enumerableKeys(object).length !== this.#enumerable || getPrototypeOf(object) !== this.#prototype;
+    if (getPrototypeOf(object) !== this.#prototype) return true;
+    for (let at = 0; at < this.#fixed.length; at++) if (!hasOwn(object, this.#fixed[at])) return true;
+    return !this.mayGrow && enumerableKeys(object).length !== this.#enumerable;
   }
 
   restore(): void {

@@ -6,7 +6,7 @@
  */
 
 import { Mark, requireUnchanged } from "./builtins.js";
-import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, ORDER, requireKey, savedKeys, sortedKeys, targets } from "./loans.js";
+import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, ORDER, requireKey, savedKeys, sortedCopy, sortedKeys, stopBorrowing, targets, unwrap } from "./loans.js";
 
 /** The levels of one value that a rule stores. */
 const MAX_VALUE_DEPTH = 64;
@@ -67,6 +67,13 @@ function isAccessor(target: object, key: string | symbol): boolean {
   return false;
 }
 
+/** Whether a class has a static method or getter, which may build a table at its first use. */
+function hasStaticCode(game: object): boolean {
+  if (game === Function.prototype) return false;
+  const members = Object.entries(Object.getOwnPropertyDescriptors(game));
+  return members.some(([key, it]) => it.get || (typeof it.value === "function" && key !== "previous")) || hasStaticCode(Object.getPrototypeOf(game));
+}
+
 /** A method of the game that counts its nested calls. */
 function counted(method: (...args: unknown[]) => unknown): object {
   let found = proxies.get(method);
@@ -99,7 +106,7 @@ const handler: ProxyHandler<any> = {
     const inherited = Reflect.get(target, key, proxy);
     if (typeof inherited !== "function" || Array.isArray(target)) return inherited;
     if (key !== "constructor") return counted(inherited);
-    if (running?.marks.length === 0) running.marks = [inherited, inherited.prototype, inherited.moves].map((it) => new Mark(it));
+    if (running?.marks.length === 0) running.marks = [inherited, inherited.prototype, inherited.moves].map((it) => new Mark(it, it === inherited && hasStaticCode(it)));
     return inherited;
   },
   getOwnPropertyDescriptor(target, key) {
@@ -132,9 +139,7 @@ export function wrap<T>(value: T): T {
   return proxy as T;
 }
 
-export function unwrap(value: any): any {
-  return targets.get(value) ?? value;
-}
+export { unwrap };
 
 /** A copy that the state can hold, with `room` levels below it. It throws for whatever a snapshot would change. */
 export function adopt(given: unknown, room = MAX_VALUE_DEPTH): any {
@@ -170,7 +175,8 @@ export const adoptState = (state: object): object => adoptFields(state, MAX_STAT
 /** Within a rule, has `fill` make a `fresh` state from a copy of the `old` one, and returns its fields. */
 export function migrate<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): object {
   Object.values(fresh).forEach(borrow);
-  fill(wrap(fresh), borrow(adoptState(old)));
+  fill(wrap(fresh), sortedCopy(unwrap(old)));
+  stopBorrowing();
   running!.changes.delete(fresh); // its fields are no single values, and may be as deep as a state
   return adoptState(fresh);
 }
@@ -184,6 +190,7 @@ export function transact(rule: () => void): Changes {
     } finally {
       requireUnchanged(running.marks);
     }
+    stopBorrowing();
     adoptStored(changes);
     return changes;
   } catch (error) {

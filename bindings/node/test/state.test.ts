@@ -1,6 +1,7 @@
 /** A running state is what its snapshot would load, whatever the rules do and the players send. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { Game, Illegal, Shell } from "../src/rules.js";
@@ -152,6 +153,33 @@ test("an array refuses every key that its snapshot would drop, before a loop can
   }
 });
 
+test("a constant that a rule stores and then changes is the same for the next rule", () => {
+  const stores = ["this.l = [it]", "this.l = [null]; this.l[0] = it", "this.l = [0]; this.l.fill(it)", "this.l = [0]; this.l.unshift(it)"];
+  for (const [store, lock] of stores.flatMap((it) => ["", "Object.seal", "Object.freeze"].map((lock) => [it, lock]))) {
+    const game = playing(`const it = this.constructor.SOLDIER; ${store}; this.l[0].hp += 5`, `static SOLDIER = ${lock}({ hp: 10 })`);
+    assert.deepEqual([game.play(0, 0), game.play(0, 0), JSON.parse(game.save()).l[0]], ["", "", { hp: 15 }]);
+  }
+});
+
+test("a move cannot reach the prototype of an array that its rule has stored", () => {
+  const game = playing("this.l = [[0]]; this.l[a][b] = 1; this.l.push(2)");
+  assert.deepEqual([game.play("__proto__", "push"), game.play(0, 0)].map(isTaken), [false, true]);
+});
+
+test("a move cannot delete from a built-in object", () => {
+  assert.match(playing("delete ({})[a][b]").play("__proto__", "__proto__"), /inherited key/);
+  assert(Object.hasOwn(Object.prototype, "__proto__"));
+});
+
+test("a game's class may build a table at its first use", () => {
+  assert.equal(playing("this.l = this.constructor.prices", "static get prices() { return (this.built ??= [7]); }").play(0, 0), "");
+});
+
+test("known_issue: an object that the same rule has stored is unchanged for Node's own comparison", () => {
+  const game = playing("const pot = (this.d = { wood: 1, gold: 2 }); ctx.tell(Object.getOwnPropertySymbols(pot).length)");
+  assert.throws(() => assert.deepEqual(JSON.parse(game.play(0, 0)).asked.told, [0]), assert.AssertionError);
+});
+
 test("a change through a setter is undone", () => {
   const game = playing("this.gold = a; if (b) throw new Illegal('no')", "set gold(it) { this.d.gold = it; }");
   game.play(90, false);
@@ -196,6 +224,16 @@ test("a migration reads sorted keys, and a later version's fields are checked at
   game.run("migrate", null);
   assert.equal(game.save(), '{"keys":["y","z"]}');
   assert.throws(() => second("index = new Map()"), /cannot hold a Map/);
+});
+
+test("a migration of a large state takes little more memory than a few copies", () => {
+  const program = `import { Game, Shell } from "${new URL("../src/rules.js", import.meta.url)}";
+    const { obey } = new Shell(class extends Game { static version = 2; static previous = Game; });
+    const saved = JSON.stringify({ tiles: Array(200_000).fill({ k: 0, o: null, h: 1 }) });
+    obey('["load",0,1,' + saved + "]");
+    obey('["run",0,"migrate",null,[]]');
+    process.exit(Number(obey('["save"]') !== saved));`;
+  execFileSync("node", ["--max-old-space-size=128", "--input-type=module", "--eval", program]);
 });
 
 test("a snapshot has the bytes that release 427adc4f wrote, and those load", () => {

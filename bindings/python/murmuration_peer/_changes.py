@@ -47,6 +47,9 @@ def borrow(value: Any) -> Any:
     if kind in borrowers:
         if id(value) not in running.loans:
             running.loans[id(value)] = borrowers[kind](value)
+            for part in value.values() if kind is dict else value if kind is list else ():
+                if type(part) not in PLAIN:
+                    borrow(part)
         return running.loans[id(value)][0]
     if kind is tuple and not PLAIN.issuperset(map(type, value)):
         parts = tuple(map(borrow, value))

@@ -4,12 +4,45 @@ from __future__ import annotations
 
 import itertools
 from collections import UserDict, UserList
-from collections.abc import Callable, ItemsView, Iterable, Iterator, MutableMapping, ValuesView
+from collections.abc import (
+    Callable,
+    ItemsView,
+    Iterable,
+    Iterator,
+    KeysView,
+    MutableMapping,
+    ValuesView,
+)
 from typing import Any, SupportsIndex
 
 from ._changes import ABSENT, borrow, borrowers, open_changes, running
 
 _ranks = itertools.count()
+
+
+class _View:
+    """A dictionary's keys or items. In a rule, its operators give a set that is sorted."""
+
+    _mapping: Any
+
+    @classmethod
+    def _from_iterable(cls, it: Iterable[Any]) -> Any:
+        return borrow(set(it))
+
+
+class _Keys(_View, KeysView[Any]):
+    def __reversed__(self) -> Iterator[Any]:
+        yield from reversed(self._mapping)
+
+
+class _Items(_View, ItemsView[Any, Any]):
+    def __reversed__(self) -> Iterator[Any]:
+        return ((key, self._mapping[key]) for key in reversed(self._mapping))
+
+
+class _StoredItems(_Items):
+    def __iter__(self) -> Iterator[Any]:
+        return iter(dict.items(self._mapping))
 
 
 class StoredDict(dict[Any, Any]):
@@ -44,6 +77,12 @@ class StoredDict(dict[Any, Any]):
         value = self[key]
         del self[key]
         return value
+
+    def keys(self) -> Any:
+        return _Keys(self)
+
+    def items(self) -> Any:
+        return _StoredItems(self)
 
     def popitem(self) -> tuple[Any, Any]:
         key = next(reversed(self), ABSENT)
@@ -187,13 +226,9 @@ class _BorrowedList(StoredList):
         return map(borrow, self.data)
 
 
-class _Items(ItemsView[Any, Any]):
+class _Values(ValuesView[Any]):
     def __reversed__(self) -> Iterator[Any]:
         yield from [*self][::-1]
-
-
-class _Values(ValuesView[Any]):
-    __reversed__ = _Items.__reversed__
 
 
 class _BorrowedDict(UserDict[Any, Any], StoredDict):  # type: ignore[misc]
@@ -231,9 +266,6 @@ class _BorrowedDict(UserDict[Any, Any], StoredDict):  # type: ignore[misc]
     def copy(self) -> Any:
         return dict(self)
 
-    def keys(self) -> Any:
-        return self.data.keys()
-
     def values(self) -> Any:
         return _Values(self)
 
@@ -242,8 +274,14 @@ class _BorrowedDict(UserDict[Any, Any], StoredDict):  # type: ignore[misc]
 
     __copy__ = copy
     __reduce_ex__ = StoredDict.__reduce_ex__
+    keys = StoredDict.keys
     popitem = StoredDict.popitem
     setdefault = StoredDict.setdefault
+
+
+def _parts(items: Any) -> object:
+    ids = map(id, [*items, *items.values()] if type(items) is dict else items)
+    return {*ids} if isinstance(items, set) else [*ids]
 
 
 def restorer(items: Any) -> Callable[[], None]:
@@ -251,6 +289,8 @@ def restorer(items: Any) -> Callable[[], None]:
     before = items.copy()
 
     def restore() -> None:
+        if _parts(items) == _parts(before):
+            return  # another thread may be reading it
         items.clear()
         (items.extend if type(items) is list else items.update)(before)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import _signal  # type: ignore[import-not-found]  # `signal` wraps it in enums, at 20 times the cost
+import os
 import re
 import sys
 import threading
@@ -18,7 +19,14 @@ _T = TypeVar("_T")
 _SPARE_FRAMES = 4000  # `copy.deepcopy` takes under ten for each level of a state
 _INLINED = ("<listcomp>", "<setcomp>", "<dictcomp>")  # these have no frames from Python 3.12 on
 _SIGNALS = sorted(_signal.valid_signals())
-_limit_lock = threading.RLock()  # all threads share the recursion limit
+rules_lock = threading.RLock()
+"""All threads share the recursion limit, and the constants that rules borrow."""
+if hasattr(os, "register_at_fork"):  # a child would lack the thread that holds it
+    os.register_at_fork(
+        before=rules_lock.acquire,
+        after_in_parent=rules_lock.release,
+        after_in_child=rules_lock.release,
+    )
 
 
 def _depth() -> int:
@@ -32,7 +40,7 @@ def _depth() -> int:
 
 def with_spare_stack(work: Callable[[], _T], frames: int = _SPARE_FRAMES) -> _T:
     """Runs `work` with at least so many frames left. Other threads forbid a lower limit."""
-    with _limit_lock:
+    with rules_lock:
         before = sys.getrecursionlimit()
         sys.setrecursionlimit(max(before, _depth() + frames))
         try:
@@ -46,7 +54,7 @@ def within_about(frames: int, rule: Callable[[], object]) -> None:
 
     Python's own count includes some calls in C, and fewer once it has optimised a function.
     """
-    with _limit_lock:
+    with rules_lock:
         if sys.getrecursionlimit() > frames:
             within_exactly(frames, rule)
         else:

@@ -53,6 +53,7 @@ class NewsQueue:
         self._recent: deque[News] = deque()
         self._older: OrderedDict[int | None, News] = OrderedDict()
         self._untaken: set[int] = set()
+        self._last_batch: tuple[News, ...] = ()
         self.taken: list[int] = []
         """The moves whose outcomes the game has had, since this was last emptied."""
 
@@ -68,6 +69,20 @@ class NewsQueue:
 
     def pop(self) -> News:
         return self._older.popitem(last=False)[1] if self._older else self._recent.popleft()
+
+    def pop_all(self) -> list[News]:
+        batch = [*self._older.values(), *self._recent]
+        # One assignment, so that what a signal's handler raises leaves all of it or none.
+        self._last_batch, self._older, self._recent = tuple(batch), OrderedDict(), deque()
+        return batch
+
+    def note_last_batch(self) -> None:
+        for news in self._last_batch:
+            self.note_taken(news.id)
+        self._last_batch = ()
+
+    def doubt_taken(self) -> None:
+        self._last_batch, self.taken = (), []
 
     def note_taken(self, move: int | None) -> None:
         if move in self._untaken:

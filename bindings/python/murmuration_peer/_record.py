@@ -107,7 +107,7 @@ class Fields(StoredDict):
     """The key or the member of a set that the record is part of, if there is one."""
 
     def __setitem__(self, name: Any, value: Any) -> None:
-        if running.changes is None and isinstance(getattr(self.kind, name, None), cached_property):
+        if running.changes is None and _is_cached(self.kind, name):
             return  # the screen may read one, but what it has read is no part of the state
         if name not in self:
             require_field_name(name)
@@ -126,9 +126,7 @@ class Fields(StoredDict):
         if old is ABSENT:
             self.reorder()
         if hash(self.key) != hashed:
-            raise TypeError(
-                f"a {self.kind.__name__} that is a key, or in a set, must keep its hash"
-            )
+            raise changed_hash(self.kind)
 
     def become(self, fields: dict[str, Any]) -> None:
         for name in self.keys() - fields.keys():
@@ -139,9 +137,25 @@ class Fields(StoredDict):
         self.refill({name: self[name] for name in sorted(self)})
 
 
+def changed_hash(kind: type) -> TypeError:
+    return TypeError(f"a {kind.__name__} that is a key, or in a set, must keep its hash")
+
+
 def require_field_name(name: Any) -> None:
     if type(name) is not str or _is_special(name):
         raise TypeError(f"a record cannot have a field named {name!r}")
+
+
+def field_names(record: Record) -> list[str]:
+    """They are sorted. What a record cached before it was stored may be the screen's, so is no field."""
+    fields, kind = vars(record), type(record)
+    if type(fields) is Fields:
+        return sorted(fields)
+    return sorted(it for it in fields if not _is_cached(kind, it))
+
+
+def _is_cached(kind: type, name: str) -> bool:
+    return any(isinstance(vars(base).get(name), cached_property) for base in kind.__mro__)
 
 
 def give_fields(record: Record, items: Iterable[tuple[str, Any]], depth: int | None) -> Any:
@@ -165,7 +179,8 @@ def records_in(key: Any) -> Iterator[Record]:
 def _borrow_record(record: Record) -> Loan:
     own = vars(record)
     if type(own) is not Fields:
+        names = field_names(record)
         # It counts as stored first, since it may contain itself.
         fields: Any = vars(give_fields(record, (), None))
-        fields.refill({name: borrow(own[name]) for name in sorted(own)})
+        fields.refill({name: borrow(own[name]) for name in names})
     return record, lambda: object.__setattr__(record, "__dict__", own)

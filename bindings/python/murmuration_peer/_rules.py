@@ -14,7 +14,7 @@ from typing import Any, ClassVar, TypeVar
 from ._arguments import read_move, signatures
 from ._changes import Change, borrow
 from ._containers import LISTS
-from ._interpreter import with_spare_stack, within_about, within_exactly
+from ._interpreter import rules_lock, with_spare_stack, within_about, within_exactly
 from ._names import name_of
 from ._record import Record
 from ._sets import SETS, in_order
@@ -204,7 +204,8 @@ class Shell:
 
     def __call__(self, order: str) -> str:
         try:
-            return self._obey(order)
+            with rules_lock:
+                return self._obey(order)
         except BaseException as error:
             self.interruption = error
             raise

@@ -138,10 +138,7 @@ class Session(Generic[G]):
         """Applies what has come, for a few milliseconds at most. Call it once a frame."""
         with self.lock:
             self._advance()
-            batch = [self._news.pop() for _ in range(len(self._news))]
-            for news in batch:
-                self._news.note_taken(news.id)
-            return batch
+            return self._news.pop_all()
 
     def wait_until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
         """Updates until the condition holds, or raises `StillPending` after `timeout` seconds."""
@@ -204,11 +201,12 @@ class Session(Generic[G]):
 
     def _close_after(self, error: object) -> None:
         if error:
-            self._news.taken.clear()  # the game may not have dealt with those
+            self._news.doubt_taken()  # the game may not have dealt with those
         self.close()
 
     def _acknowledge(self) -> None:
         """The game has come back, so the outbox may forget the outcomes that it has had."""
+        self._news.note_last_batch()
         if self._news.taken and not self._is_closed:
             self._ask("call", {"heard": self._news.taken})
             self._news.taken.clear()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-from collections.abc import Callable, Iterable, Iterator, MutableSet
+from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, MutableSet
 from typing import Any, SupportsIndex
 
 from ._changes import ABSENT, Loan, borrow, borrowers, open_changes, running
@@ -48,7 +48,7 @@ def in_order(members: Iterable[Any]) -> list[Any]:
 
 
 class SortedSet(set[Any]):
-    """A copy of a stored set, or what an operator has made of one."""
+    """A built-in set for a rule: a move's argument, or what `copy` makes of a stored one."""
 
     def __iter__(self) -> Iterator[Any]:
         return iter(in_order(set.__iter__(self)))
@@ -63,7 +63,7 @@ class SortedSet(set[Any]):
 
 def _sorted_result(method: Callable[..., Any]) -> Callable[..., Any]:
     def sorted_result(*sets: Any) -> Any:
-        result = method(*sets)
+        result = method(*(set(it) if isinstance(it, KeysView | ItemsView) else it for it in sets))
         return SortedSet(result) if type(result) is set else result
 
     return sorted_result
@@ -99,7 +99,8 @@ class StoredSet(MutableSet[Any]):
 
     @classmethod
     def _from_iterable(cls, it: Iterable[Any]) -> Any:
-        return SortedSet(it)
+        # With a subclass of `set`, a built-in set on an operator's left would decide the result.
+        return _BorrowedSet(set(it))
 
     def add(self, value: Any) -> None:
         if value not in self._items:
@@ -116,19 +117,23 @@ class StoredSet(MutableSet[Any]):
         self.difference_update(self._items)
 
     def copy(self) -> Any:
-        return SortedSet(self._items)
+        return self._from_iterable(self._items)
 
     def union(self, *others: Iterable[Any]) -> Any:
-        return self.copy().union(*others)
+        return self._from_iterable(set(self._items).union(*others))
 
     def intersection(self, *others: Any) -> Any:
-        return SortedSet(self & others[0]).intersection(*others[1:]) if others else self.copy()
+        return (
+            self._from_iterable(self & others[0]).intersection(*others[1:])
+            if others
+            else self.copy()
+        )
 
     def difference(self, *others: Iterable[Any]) -> Any:
-        return self.copy().difference(*others)
+        return self._from_iterable(set(self._items).difference(*others))
 
     def symmetric_difference(self, other: Iterable[Any]) -> Any:
-        return self.copy().symmetric_difference(other)
+        return self._from_iterable(set(self._items).symmetric_difference(other))
 
     def issubset(self, other: Iterable[Any]) -> bool:
         return set(other).issuperset(self._items)

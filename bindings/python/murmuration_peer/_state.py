@@ -16,7 +16,7 @@ from . import _names
 from ._changes import ABSENT, PLAIN, Change, borrow, give_back, running
 from ._containers import LISTS, StoredDict, StoredList, make_dict
 from ._interpreter import with_spare_stack
-from ._record import Record, give_fields, records_in, require_field_name
+from ._record import Record, changed_hash, field_names, give_fields, records_in, require_field_name
 from ._sets import SETS, StoredSet, in_order
 
 MAX_VALUE_DEPTH = 64
@@ -68,7 +68,7 @@ class Encoder:
         fields = vars(record)
         for name in () if room is None else fields:
             require_field_name(_checked(name))
-        names = sorted(fields)
+        names = field_names(record)
         return dict(zip(names, self._all(map(fields.get, names), room), strict=True))
 
     def _all(self, values: Iterable[Any], room: int | None) -> list[Any]:
@@ -165,18 +165,26 @@ def transact(rule: Callable[[], object], game: Any = None) -> list[Change]:
         if type(key) in PLAIN:
             return _checked(key)
         (own,) = adopt({key: None}, game, depth - 1)
-        if isinstance(key, Record) and borrow(key).__dict__.depth is None:
-            object.__setattr__(
-                key, "__dict__", vars(own)
-            )  # the rule may go on to change its record
+        if isinstance(key, Record):  # the rule may go on to change its record
+            object.__setattr__(own, "__dict__", vars(borrow(key)))
+            shared_keys.append((own, hash(own), depth))
         return own
 
     changes: list[Change] = []
+    shared_keys: list[tuple[Record, int, int]] = []
+    fields: list[tuple[Record, Any]] = []
     running.changes, running.loans, running.adopt_key = changes, {}, adopt_key
     try:
         rule()
         running.changes = None
+        for key, hashed, depth in shared_keys:
+            if hash(key) != hashed:
+                raise changed_hash(type(key))
+            (own,) = adopt({key: None}, game, depth - 1)
+            fields.append((key, vars(own)))
         _adopt_stored(changes, game)
+        for key, its in fields:
+            object.__setattr__(key, "__dict__", its)
     except BaseException:
         undo(changes)
         raise

@@ -275,7 +275,9 @@ def test_a_forked_worker_publishes_although_its_parent_was_sending(peers: list[D
         if os.fork() == 0:
             os._exit(client.publish("worker").result(60).position > 2)
         sys.exit(os.wait()[1] != 0)"""
-    subprocess.run([sys.executable, "-c", program, peers[0].data], timeout=120, check=True)
+    subprocess.run(
+        [sys.executable, "-c", program, peers[0].data], cwd=peers[0].data, timeout=120, check=True
+    )
 
 
 @contextmanager

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -96,6 +97,73 @@ def test_a_value_that_the_same_rule_has_stored_acts_as_a_stored_one(playing: Any
     game, names = playing(body, "@dataclass\nclass Box(Record): it: set"), list("abcdefghijkl")
     assert told(game.play(names)) == [names, names, [1, 2], [1, 2]]
     assert game.state.d["x"]["queue"] == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "result",
+    [
+        "(self.s | self.s) - self.d.keys() - [1] - {}.keys()",
+        "frozenset(a) - self.s.intersection([1])",
+        "self.all.keys() - self.d.keys()",
+        "copy.copy(self.s) - {}.keys()",
+    ],
+)
+def test_whatever_operators_make_of_stored_sets_and_keys_is_sorted(
+    playing: Any, result: str
+) -> None:
+    game = playing(
+        f"if b: ctx.tell(list({result}))\nself.s, self.all = set(a), dict.fromkeys(a)",
+        parameters="a, b",
+    )
+    game.play(names := list("abcdefghijkl"), False)
+    assert told(game.play(names, True)) == names
+
+
+def test_a_constant_brings_into_the_state_nothing_that_the_screen_has_cached(playing: Any) -> None:
+    shop = "class Item(Record):\n  @cached_property\n  def price(self): return 10\nSWORD = Item()\nSWORD.price"
+    game = playing("self.d[0], self.d[1] = [copy.copy(SWORD)], SWORD", shop)
+    assert game.play() == "" and "price" not in game.save()
+
+
+def test_sessions_on_two_threads_can_store_one_constant(playing: Any) -> None:
+    first = playing(
+        "self.d[a] = START\nself.d[a]['gold'] -= 10", "START = {'gold': 100, 'bag': [0] * 300}"
+    )
+    games = [first, Copy(type(first.state))]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda game: [game.play(it) for it in range(2000)], games))
+    assert {it["gold"] for game in games for it in game.state.d.values()} == {90}
+
+
+def test_a_process_that_is_forked_during_another_threads_rule_can_play(tmp_path: Path) -> None:
+    program = """if True:
+        import os, signal, threading, time, games
+        from murmuration_peer import Game
+        class Slow(Game):
+            def start(self, ctx): has_begun.set(), time.sleep(0.3)
+        has_begun = threading.Event()
+        threading.Thread(target=games.Copy(Slow).run, args=["start"]).start()
+        has_begun.wait()
+        if os.fork() == 0:
+            signal.alarm(60), games.Copy(Slow), os._exit(0)
+        print(os.wait()[1])"""
+    assert in_another_program(tmp_path, "-c", program) == "0\n"
+
+
+def test_a_rule_can_change_what_it_has_stored_through_its_own_variable(playing: Any) -> None:
+    before = "START = {'bag': []}\n@dataclass(unsafe_hash=True)\nclass Unit(Record): hp: int = field(compare=False)"
+    body = """
+        hero = self.d[0] = START
+        hero["bag"].append(1)
+        self.d.setdefault(1, set()).add(unit := Unit(1)), self.d.setdefault(2, set()).add(unit)
+        unit.hp = 9
+        if a: self.d[1].clear(), self.d[2].clear()"""
+    game = playing(body, before)
+    assert [game.play(True), game.play(False)] == ["", ""]
+    (one,), (other,) = game.state.d[1], game.state.d[2]
+    assert (game.state.d[0], one.hp, other.hp) == ({"bag": [1]}, 9, 9) and vars(one) is not vars(
+        other
+    )
 
 
 def test_a_stored_set_has_every_method_of_a_set(playing: Any) -> None:
