@@ -131,16 +131,14 @@ class Session(Generic[G]):
 
     def activate(self, owner_key: Path) -> Move:
         """Has the whole world play by this game's newest rules, given the owner's key file."""
-        return self._post({"activate": fspath(owner_key)})
+        with signals_held():
+            return self._post({"activate": fspath(owner_key)})
 
     def update(self) -> list[News]:
         """Applies what has come, for a few milliseconds at most. Call it once a frame."""
         with self.lock:
             self._advance()
-            batch = [self._news.pop() for _ in range(len(self._news))]
-            for news in batch:
-                self._news.note_taken(news.id)
-            return batch
+            return self._news.pop_all()
 
     def wait_until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
         """Updates until the condition holds, or raises `StillPending` after `timeout` seconds."""
@@ -203,11 +201,12 @@ class Session(Generic[G]):
 
     def _close_after(self, error: object) -> None:
         if error:
-            self._news.taken.clear()  # the game may not have dealt with those
+            self._news.doubt_taken()  # the game may not have dealt with those
         self.close()
 
     def _acknowledge(self) -> None:
         """The game has come back, so the outbox may forget the outcomes that it has had."""
+        self._news.note_last_batch()
         if self._news.taken and not self._is_closed:
             self._ask("call", {"heard": self._news.taken})
             self._news.taken.clear()
@@ -231,7 +230,7 @@ class Session(Generic[G]):
             return ask(self.peer._calls, self._shell, verb, request)
 
     def _post(self, request: dict[str, Any]) -> Move:
-        with self.lock, signals_held():
+        with self.lock:
             made = Move(self, self._ask("call", request))
             self._open[made.id] = made
             self.unsettled += 1
