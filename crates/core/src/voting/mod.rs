@@ -134,6 +134,9 @@ impl Voting {
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
         let head_elsewhere = replica.head_elsewhere();
+        // The far side of a cut may be a round ahead, and wait with parcels for a round that seems empty here.
+        let has_no_lulls =
+            replica.ledger().head < replica.held_through() && replica.window().next().joins_votes;
         let (ledger, clock, window) = replica.split();
 
         let (current, timing) = (clock.read(net.now).0, cx.timing);
@@ -179,7 +182,7 @@ impl Voting {
                 window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
                     && restart.fence().may_vote(round, ledger.votes_through())
                     && !(is_moving && round <= head_elsewhere)
-                    && !window.is_postponed(round, net.now, timing.stable_age);
+                    && (has_no_lulls || !window.is_postponed(round, net.now, timing.stable_age));
             let is_quiet = is_wanted && window.is_quiet(round);
             // This seat may never vote on the carrier, and the round would then hold up the world.
             let is_fresh = |it: &&OpenRound| {
