@@ -1,12 +1,13 @@
-# 2414. A newcomer with no seat raised the quorum
+# 2414. A newcomer with no seat raises the quorum
 
 **How it showed.** An independent model that tested the core in small worlds found it, on real daemons. Four of nine crashed, a tenth joined, and the same nine seats then needed six votes.
 
 **Cause.** A council bears the liars among all voters, and seats only the ready ones, so f rose before n did.
 
-**Fix.** From ledger version 2, a council in which everyone sits keeps the last one's f at most, unless it gains a seat or the settings have changed. Its seats are a subset of the last one's, so that is safe.
-Letting the old council sit on whenever unready voters would raise f was not built, since a growing world nearly always has some, and would seat nobody.
+**Still open. The cure that was built was undone.** In it, a council in which everyone sits kept the last one's f at most, unless it gained a seat or the settings changed. All three forms of the fault then passed on real daemons.
+We had argued that the same seats can have no more liars than before. [The search of handovers](../crates/core/src/council/tests/handover.rs) refuted that: the bound is a share of all voters, so a seat may begin to lie once there are ten, and nine seats with a quorum of five can then be split.
+Our first answer was to change the search's model, which only excused the loss of safety. Another model turned that down.
 
-**Test.** `a_newcomer_with_no_seat_does_not_raise_the_quorum` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs).
+**Left to try.** A sponsor could hold a voter's application back while the council that it would bring has no quorum, as [a ban waits](2413-a-next-council-that-cannot-vote.md). That does not help with a crash just after the join.
 
-**Cost.** None.
+**Test.** `known_issue_a_newcomer_with_no_seat_raises_the_quorum…` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs).

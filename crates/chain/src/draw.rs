@@ -9,7 +9,6 @@
 //!
 //! A voter becomes a candidate by saying that it can vote. Liars can always say so at once, so a
 //! council bears the liars among *all* voters, and none is drawn until the candidates far outnumber those.
-//! From version 2 on, one that gains no seat bears no more liars than the last, since it can have no more.
 
 use std::sync::Arc;
 
@@ -20,8 +19,8 @@ use crate::change::Slot;
 use crate::council::{Council, rank};
 use crate::hub_lot::HubLot;
 use crate::params::{self, WINDOW};
-use crate::roster::{Member, Roster};
-use crate::types::{CouncilSettings, Hash, LedgerVersion, Malformed, Round, World};
+use crate::roster::Roster;
+use crate::types::{CouncilSettings, Hash, Malformed, Round, World};
 
 /// A council is known this long before it is handed its first term, to find its collectors. A guess.
 pub const WARM_UP_ROUNDS: u64 = 2 * WINDOW;
@@ -140,8 +139,8 @@ impl Succession {
         &mut self,
         roster: &Roster,
         last: &Arc<Council>,
-        (round, chain): (Round, &Hash),
-        version: LedgerVersion,
+        round: Round,
+        chain: &Hash,
     ) -> Arc<Council> {
         let seats = usize::from(self.settings.seats);
         let is_due =
@@ -154,18 +153,11 @@ impl Succession {
         if !self.is_by_lot(roster) {
             // Everyone sits, and the lot only picks the hubs.
             self.successors = None;
-            let keeps_liars = version >= LedgerVersion::V2 && !self.is_amended;
-            let drawn = if is_due {
+            return if is_due {
                 self.draw_anew(roster, round, chain)
             } else {
                 self.draw(roster, last.seed)
             };
-            let liars = last.thresholds().liars;
-            let has_sat = |(_, it): (_, &Member)| last.seat_of(it.contact.id).is_some();
-            if keeps_liars && drawn.thresholds().liars > liars && roster.candidates().all(has_sat) {
-                return self.seat(roster, drawn.seed, drawn.slots().to_vec(), liars);
-            }
-            return drawn;
         }
         let sitting = self.remainder(roster, last, seats / 2);
         self.successors =

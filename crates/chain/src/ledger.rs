@@ -457,13 +457,12 @@ impl Ledger {
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
         // Nor in those that clocks jumped over.
         let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
-        let (version, roster) = (self.version(), Arc::make_mut(&mut self.roster));
+        let roster = Arc::make_mut(&mut self.roster);
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
         self.succession.count(roster, self.head, evicted);
-        let council =
-            self.succession.next(roster, &self.terms[1].council, (self.head, &self.chain), version);
+        let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         let is_new = !council.checks_like(&self.terms[1].council);
         // The anchors of a recovery's own terms differ too, even if the same seats sit on.
         if is_new || self.terms[1].anchor.recovered != self.recovered() {

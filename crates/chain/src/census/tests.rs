@@ -196,12 +196,7 @@ fn a_council_that_is_drawn_while_newcomers_replace_leavers_bears_the_liars_among
         }
     }
     succession.count(&roster, Round(WINDOW), 0);
-    succession.next(
-        &roster,
-        &first,
-        (Round(WINDOW), &[1; 32]),
-        crate::types::LedgerVersion::NEWEST,
-    );
+    succession.next(&roster, &first, Round(WINDOW), &[1; 32]);
     let liars = succession.successors.expect("the council is worn").thresholds().liars;
     let risk: f64 = params::draw_chances(6000, 1000, 2048)[liars + 1..].iter().sum();
     assert_eq!((roster.voters().count(), roster.candidates().count()), (10_000, 6000));

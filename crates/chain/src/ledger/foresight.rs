@@ -22,8 +22,7 @@ impl Ledger {
         roster.dismiss_all(end, |_, member| going.contains(&member.contact.id));
         succession.amend(settings);
         succession.count(&roster, end, 0);
-        let next =
-            succession.next(&roster, &self.terms[1].council, (end, &self.chain), self.version());
+        let next = succession.next(&roster, &self.terms[1].council, end, &self.chain);
         let is_new =
             |council: &Council| succession.is_by_lot(&roster) && council.seed == self.chain;
         // Successors that are yet to be drawn wait for two terms, in which the silent are evicted.
