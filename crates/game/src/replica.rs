@@ -218,7 +218,6 @@ impl Replica {
         if !self.record.is_second_edition && is_marked(&event.payload) {
             self.record.begin_second_edition();
         }
-        self.count(event, Duration::from_millis(time_ms));
         let (player, version) = (event.id.broadcaster, self.record.version);
         let content = unwrap(&event.payload);
         if let (true, Some((_, Body::Ban(ban)))) = (self.record.is_second_edition, &content) {
@@ -227,6 +226,7 @@ impl Replica {
         } else if self.record.has_void_account(player) {
             self.rename(host, player, None)?;
         }
+        self.count(event, Duration::from_millis(time_ms));
         if self.is_stranger(player) {
             self.record.players.entry(player).or_default();
             self.greet(host, player, true)?;

@@ -8,6 +8,7 @@ use murmuration_chain::types::*;
 use murmuration_client::Delivery;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{Body, Turn, mark, wrap};
 use crate::host::Host;
 use crate::native::Native;
 use crate::outbox::Outbox;
@@ -160,6 +161,17 @@ fn a_bid_counts_for_the_account_that_its_key_had_when_it_committed() {
 }
 
 #[test]
+fn a_banned_keys_bid_does_not_count_for_its_old_account() {
+    let mut room = Room::new();
+    room.visit(1, Some("ann"), None, Duration::ZERO);
+    let (world, owner) = (&room.0.player.replica.world, Identity::from_secret([0; 32]));
+    let ban = Body::Ban(Revocation::sign(world, &owner, PeerId([1; 32]), Date(1)).into());
+    room.0.apply(PeerId([2; 32]), 0, wrap(Turn::ANY, &ban));
+    room.visit(1, None, Some(b"5"), Duration::ZERO);
+    assert_eq!(room.close().bids, [(PeerId([1; 32]).to_string(), None)]);
+}
+
+#[test]
 fn a_player_with_an_account_plays_on_when_the_ledger_moves_to_version_2() {
     let mut it = Device::<Auction>::new(1, Some("ann"), Outbox::default(), None);
     for version in [LedgerVersion::V1, LedgerVersion::V2] {
@@ -190,7 +202,7 @@ fn a_snapshot_of_the_second_edition_is_pinned() {
 fn known_issue_a_cheater_begins_the_second_edition_before_the_world_has_moved() {
     let mut game = Room::new().0;
     game.player.ledger_version = LedgerVersion::V1;
-    game.apply(PeerId([1; 32]), 0, crate::envelope::mark(b"\xffshowdown"));
+    game.apply(PeerId([1; 32]), 0, mark(b"\xffshowdown"));
     assert!(
         !game.player.replica.record.is_second_edition,
         "an earlier release has another snapshot"

@@ -29,6 +29,8 @@ pub(super) enum Entry {
     Highest([u8; 8]),
     World(String),
     Commitment([u8; 32], Commitment),
+    /// Moves with consecutive numbers, from this one on.
+    Run([u8; 8], Vec<Body>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +55,7 @@ impl Entry {
         Some(entry)
     }
 
-    fn made(it: &Waiting) -> Self {
+    pub fn made(it: &Waiting) -> Self {
         let (number, is_nameless) = (it.number.to_le_bytes(), it.past == Past::Nameless);
         Self::Made { number, is_nameless, body: it.body.clone() }
     }
@@ -102,6 +104,10 @@ impl Outbox {
                 let past = if is_nameless { Past::Nameless } else { Past::Sent };
                 self.hold(u64::from_le_bytes(number), past, body)
             }
+            Entry::Run(first, bodies) => {
+                let numbers = u64::from_le_bytes(first)..=u64::MAX;
+                numbers.zip(bodies).for_each(|(number, body)| self.hold(number, Past::Sent, body));
+            }
             Entry::Settled(number, outcome) => {
                 self.highest = self.highest.max(number);
                 let index = self.moves.iter().position(|it| it.number % LAP == number % LAP);
@@ -130,6 +136,23 @@ impl Outbox {
         }
     }
 
+    /// A file has one entry for each move, so that damage costs little. A page is short of room instead.
+    fn waiting_entries(&self) -> Vec<Entry> {
+        let is_joined = |a: &&Waiting, b: &&Waiting| {
+            self.shelf.is_none()
+                && a.number.checked_add(1) == Some(b.number)
+                && ![a.past, b.past].contains(&Past::Nameless)
+        };
+        let entry = |run: &[&Waiting]| match run {
+            [only] => Entry::made(only),
+            _ => Entry::Run(
+                run[0].number.to_le_bytes(),
+                run.iter().map(|it| it.body.clone()).collect(),
+            ),
+        };
+        Vec::from_iter(&self.moves).chunk_by(is_joined).map(entry).collect()
+    }
+
     pub(super) fn encode(&self) -> Vec<u8> {
         let start = [Entry::World(self.world.clone()), Entry::Highest(self.highest.to_le_bytes())];
         let unheard = self.unheard.values().flat_map(|(it, outcome)| {
@@ -139,7 +162,7 @@ impl Outbox {
             self.commitments.iter().map(|(id, it)| Entry::Commitment(*id, it.clone()));
         let entries = start.into_iter().chain(commitments).chain(unheard);
         let mut bytes = PREFIXES[0].to_vec();
-        entries.chain(self.moves.iter().map(Entry::made)).for_each(|it| it.write(&mut bytes));
+        entries.chain(self.waiting_entries()).for_each(|it| it.write(&mut bytes));
         bytes
     }
 }

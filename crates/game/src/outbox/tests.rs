@@ -218,8 +218,9 @@ fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
 #[test]
 fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
     let mut tab = Tab::open(None, 1, None);
+    let (mut whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
     (1..=5).for_each(|it| tab.play(it));
-    let (whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
+    tab.game.player.outbox.moves.iter().for_each(|it| Entry::made(it).write(&mut whole));
     let numbers = |bytes: &[u8]| {
         Vec::from_iter(Outbox::read(Some(bytes), 9).unwrap().0.moves.iter().map(|it| {
             assert_eq!(it.number, u64::from(value(&it.body.json())));
@@ -232,6 +233,16 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
         assert!(numbers(&damaged).len() >= 4);
         assert!([1, 2, 3, 4].starts_with(&numbers(&whole[..index])));
     }
+}
+
+#[test]
+fn a_pages_moves_take_little_room_and_no_more_in_a_later_lap() {
+    let (mut tab, mut other) = (Tab::open(None, 1, None), Tab::open(None, LAP - 9, None));
+    (0..500).for_each(|_| tab.play(1));
+    other.play(2);
+    let before = tab.stored();
+    tab.read(&Vec::from_iter(other.send()));
+    assert!(before != tab.stored() && before.len() == tab.stored().len() && before.len() < 5000);
 }
 
 /// Commit 427adc4f wrote these. Move 1 is settled, 2 and 3 have numbers, and 4 and 5 have none.
