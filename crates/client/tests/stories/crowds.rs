@@ -5,7 +5,7 @@ use murmuration_client::gateway::{MAX_CONNECTIONS, Output};
 use murmuration_client::wire::{Frames, Hello, Reply, Request, frame};
 use murmuration_client::{ConnectionId, Start};
 
-use crate::town::{Town, identity, pass};
+use crate::town::{Town, identity, ore, pass};
 
 /// Opens a connection by hand, and says hello.
 fn greet(town: &mut Town, number: u64) -> ConnectionId {
@@ -147,4 +147,27 @@ fn a_stranger_who_connects_again_and_again_delays_no_client() {
     }
     town.run(1.0);
     assert_eq!(town.players[player].events().len(), 100);
+}
+
+#[test]
+fn clients_that_fill_a_world_leave_their_gateway_a_quarter_for_its_own_game() {
+    let mut town = Town::of(0);
+    (town.world.capacity_bytes_per_s, town.world.publisher_bytes_per_s) = (200_000, 200_000);
+    town.add_member();
+    town.run(10.0);
+    town.houses[0].budget = 1 << 30;
+    (0..12).for_each(|_| _ = town.join_for_ore(Start::Recent));
+    let (post, mut refused) = (Post { topic: ore(), payload: vec![0; 16_000].into() }, 0);
+    for step in 0..750 {
+        for player in town.players.iter_mut().filter(|_| step % 15 == 0) {
+            player.client.publish(town.now, post.clone(), None).unwrap();
+        }
+        let own = town.houses[0].peer.publish(town.now, vec![0; 1000].into(), None, false);
+        refused += usize::from(own.is_err());
+        town.run(0.035);
+    }
+    town.run(2.0);
+    let (of_clients, all) = (town.events_of_ore().len(), town.houses[0].events.len());
+    assert_eq!((refused, all - of_clients), (0, 750));
+    assert!((100..350).contains(&of_clients), "{of_clients}");
 }

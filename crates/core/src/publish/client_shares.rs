@@ -12,7 +12,7 @@ use crate::types::{PeerId, Round};
 /// The busiest clients are held to a max-min fair share of so much of the gateway's ration. Those within that
 /// share may go on up to the second figure, and the rest is kept for the gateway's own game.
 const DIVIDED_SHARE: f64 = 0.5;
-const MOST_SHARE: f64 = 0.75;
+pub(super) const MOST_SHARE: f64 = 0.75;
 
 #[derive(Default)]
 pub(crate) struct ClientShares {

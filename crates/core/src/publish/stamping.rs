@@ -131,7 +131,8 @@ impl Publishing {
             (&**replica.ledger(), spread.flood_guard()),
             (content.bytes(), self.publisher.queue_bytes()),
         );
-        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes)?;
+        let is_own = matches!(content, Content::Own(..));
+        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
         let clock = cx.net.stride.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
         cx.ticks.by(cx.net.now);
