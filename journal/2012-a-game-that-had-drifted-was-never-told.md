@@ -8,4 +8,4 @@
 
 **The fix.** A session that has passed a sealed position with no snapshot there has drifted. A member then stores an empty snapshot there, so that its peer finds the desync, keeps it through a restart and drops what followed. That one is never served, since only sealed hashes are. Positions that do not depend on the size were not needed, and old programs would not have agreed on them.
 
-**Tests.** `a_game_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere`.
+**Tests.** `a_game_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere` and `a_page_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere`. A page of one topic is still not told, since it cannot know beforehand where a snapshot falls: `known_issue_a_page_of_one_topic_that_has_drifted_is_not_told`.

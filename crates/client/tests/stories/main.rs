@@ -2,6 +2,7 @@
 
 mod crowds;
 mod doubles;
+mod games;
 mod hostile;
 mod known_issues;
 mod publishing;
