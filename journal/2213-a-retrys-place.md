@@ -11,3 +11,4 @@
 **The test** is `a_retry_gets_the_first_calls_receipt`, in `crates/client/tests/stories`.
 
 **Still open.** A later visit that begins after the event gets the place without its checksum. The test is `known_issue_a_retry_at_a_later_visit_gets_a_place_with_no_checksum`.
+So does a member whose log lacks the event, as `known_issue_the_retry_of_an_event_that_the_log_lacks_gets_a_place_with_no_checksum` shows.
