@@ -17,3 +17,5 @@
 | Keep an older ledger, and replay 64 rounds | Cheaper, but a second mechanism, since a mismatch needs the checkpoint anyway. Not built |
 
 **The cost.** Each reconnection after the loss of all connections costs what a start after a place does. A client whose connections never last that long makes no headway.
+
+At first a client of topics went back to the last event of any topic, which in a mixed world may be a day ago. It now starts from the last checkpoint before its last head, unless that has another tip.

@@ -50,6 +50,8 @@ pub(super) struct SomeTopics {
     stage: Stage,
     /// The tip and the round to go on from, once it knows the new trustees.
     resume: Option<(Tip, Round)>,
+    /// Its last head was at this position, so its run has no topics between its place and here.
+    quiet_through: Position,
     /// A gateway has shown a head of the trustees whom this round drew.
     sought: Round,
     course: u64,
@@ -57,8 +59,8 @@ pub(super) struct SomeTopics {
 
 impl SomeTopics {
     pub fn new(topics: Topics, start: Start) -> Self {
-        let (resume, sought, course) = Default::default();
-        Self { topics, start, stage: Stage::Choosing, resume, sought, course }
+        let (resume, quiet_through, sought, course) = Default::default();
+        Self { topics, start, stage: Stage::Choosing, resume, quiet_through, sought, course }
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -88,6 +90,13 @@ impl SomeTopics {
         (id, tip): (CheckpointId, Tip),
     ) -> Result<(), Trouble> {
         if tip.end.position > hands.cursor.place.position {
+            // This may be another run, which an earlier checkpoint would show.
+            if std::mem::take(&mut self.quiet_through)
+                >= id.position.max(hands.cursor.place.position + 1)
+            {
+                self.stage = Stage::Choosing;
+                return Ok(());
+            }
             hands.cursor.skip_to(id.position, &hands.trust);
         }
         self.follow(hands, tip, id.round)?;
@@ -172,6 +181,7 @@ impl SomeTopics {
         }
         hands.cursor.reach_head(&head, trust)?;
         hands.cursor.hand_out(&mut hands.inbox);
+        self.quiet_through = head.end.position;
         Ok(())
     }
 
@@ -206,7 +216,8 @@ impl Reader for SomeTopics {
     }
 
     fn restart(&mut self, start: Start) {
-        (self.start, self.stage, self.resume) = (start, Stage::Choosing, None);
+        (self.start, self.quiet_through) = (start, Position(0));
+        self.rewind();
     }
 
     fn needs(&self) -> Needs {
@@ -238,7 +249,7 @@ impl Reader for SomeTopics {
     }
 
     fn rewind(&mut self) {
-        self.restart(self.start);
+        (self.stage, self.resume) = (Stage::Choosing, None);
     }
 
     fn on_move(&mut self, _: &Standing) {}
@@ -262,7 +273,8 @@ impl Reader for SomeTopics {
             self.enter(Stage::AwaitingHead);
             return Ok(());
         }
-        let choice = trust.checkpoint_for(hands.cursor.place.position, standing.oldest);
+        let choice = trust
+            .checkpoint_for(hands.cursor.place.position.max(self.quiet_through), standing.oldest);
         let id = choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
         self.enter(match hands.outbox.wants_checkpoint() {
             true => Stage::FetchingCheckpoint(id, Download::new(id.hash)),
@@ -314,7 +326,8 @@ impl Reader for SomeTopics {
                     Fetched::Part { is_new } => return Ok(is_new),
                     Fetched::All(ledger) => {
                         self.begin(hands, from, (id, ledger.topics.tip))?;
-                        hands.outbox.keys.at_checkpoint = Some(ledger.clients);
+                        hands.outbox.keys.at_checkpoint =
+                            matches!(self.stage, Stage::Following(_)).then_some(ledger.clients);
                     }
                     Fetched::Nothing(blame) => {
                         self.stage = Stage::Choosing;

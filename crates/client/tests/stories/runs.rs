@@ -3,6 +3,7 @@
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::rng::Rng;
 use murmuration_chain::types::*;
+use murmuration_client::wire::{Object, Reply};
 use murmuration_client::{Bookmark, Config, Delivery, Ended, Item, Start};
 
 use crate::town::{Player, Town, identity, ore};
@@ -255,4 +256,25 @@ fn a_link_with_a_lost_checkpoint_leads_into_a_world_that_has_only_its_first() {
         assert_eq!(town.players[0].events(), town.houses[0].events);
         assert_eq!(town.players[2].events(), town.events_of_ore());
     }
+}
+
+#[test]
+fn a_client_of_quiet_topics_that_reconnects_goes_back_only_to_the_last_checkpoint() {
+    let mut town = Town::of(1);
+    let player = town.join_for_ore(Start::Recent);
+    town.run(4.0);
+    for _ in 0..300 {
+        say(&mut town, "", &" ".repeat(16_000));
+        town.run(0.1);
+    }
+    town.run(15.0);
+    let last = town.houses[0].peer.status(town.now).checkpoint.unwrap().round;
+    town.houses[0].lie = Some(Box::new(|_| None));
+    town.run(6.0);
+    town.houses[0].lie = Some(Box::new(move |reply| {
+        assert!(!matches!(reply, Reply::Object(Object::Tip(round), _) if round < last));
+        Some(reply)
+    }));
+    assert_can_publish(&mut town, &[player], "after the silence");
+    assert_eq!(town.players[player].gaps(), []);
 }
