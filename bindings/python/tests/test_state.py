@@ -336,3 +336,15 @@ def test_a_snapshot_has_the_bytes_that_release_427adc4f_wrote_and_those_load(pla
     assert [game.play(it) for it in ("bob", "cat", "ann")] == [""] * 3
     assert game.save() == pinned
     assert game.load(pinned).save() == pinned
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError)
+def test_known_issue_a_move_that_asks_for_too_much_memory_ends_no_session(playing: Any) -> None:
+    assert not is_taken(playing("self.d[0] = [0] * a").play(2**60))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_change_by_object_setattr_is_undone(playing: Any) -> None:
+    game = playing("object.__setattr__(self, 'd', 7)\nraise Illegal")
+    game.play()
+    assert game.state.d == {}
