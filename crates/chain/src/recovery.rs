@@ -63,6 +63,12 @@ pub enum Rejected {
          Call the roll again, or leave it out with --ignore"
     )]
     PeerBack(PeerId),
+    /// This other peer runs, and the roll call could not ask it how far its history goes.
+    #[error(
+        "{0} runs, but makes no link with this peer, so it may have a longer history; nothing was changed. \
+         See this peer's status for the reason, or leave that one out with --ignore"
+    )]
+    PeerRefuses(PeerId),
     /// The peer has no vote key.
     #[error(
         "the peer that recovers a world must vote; start it again without follow-only, \
@@ -86,7 +92,7 @@ pub enum Rejected {
     CertifiedLater(Date),
     /// The roster keeps its last voter.
     #[error(
-        "that is the world's only voter, which cannot be banned; ban it once another has a seat"
+        "that is the world's only voter, which no ban removes; ban it again once another has a seat"
     )]
     LastVoter,
 }

@@ -49,6 +49,9 @@ pub trait Transport: Send {
     /// Says which contacts the player and the world's owner now name.
     fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
 
+    /// Ends the pauses between dials of addresses that have not answered.
+    fn knock_afresh(&mut self) {}
+
     /// Says where others can dial this peer from now on. With none, that is its own address again.
     fn advertise(&mut self, _addr: Option<SocketAddr>) {}
 
@@ -86,6 +89,8 @@ pub enum Incoming {
     /// A holder of our invite that we dialled has this other version of the link protocol. With none, all
     /// that had one have since made a link.
     OtherVersion(Option<u32>),
+    /// This peer is one of those, so it runs although it answers nothing.
+    Unintelligible(PeerId),
     /// A peer that we dialled is in a world of the same file, and of another founding.
     OtherFounding(PeerId),
     /// A peer closed our link because of our certificate.

@@ -8,7 +8,7 @@ use crate::chain::recovery::Rejected;
 use crate::context::Context;
 use crate::members::next_council::{self, is_able};
 use crate::timeouts;
-use crate::types::{Cause, Date, PeerId, Revocation, Time};
+use crate::types::{Cause, Date, Time};
 
 const MAX_COMMANDS: usize = 64;
 /// How long the status tells of an application that was dated ahead.
@@ -104,11 +104,13 @@ impl OwnerTasks {
     /// What to publish again until it is sealed: commands, and the date.
     pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         let net = &cx.net;
-        self.commands.retain(|(command, _)| match command {
-            Change::Revoke(revocation) => !ledger.gate.has_revoked(revocation),
+        let mut open = std::mem::take(&mut self.commands);
+        open.retain(|(command, _)| match command {
+            Change::Revoke(it) => !ledger.gate.has_revoked(it) && ledger.check_ban(it).is_ok(),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
         });
+        self.commands = open;
         let clock = self.today.filter(|&it| {
             ledger.gate.wants_clock(cx.me, it)
                 && ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some()
@@ -151,26 +153,5 @@ impl OwnerTasks {
             may_go
         };
         self.commands.iter().filter(is_harmless).map(|it| it.0.clone()).collect()
-    }
-
-    /// The date that a ban must have, to void every certificate that a player is known to have. One who is no member
-    /// may have any that the world has seen, so that counts if this machine's clock shows it to be dated ahead.
-    pub fn last_certified(&self, ledger: &Ledger, player: PeerId) -> Date {
-        let latest = ledger.gate.latest_certificate();
-        match ledger.roster.find(player) {
-            Some((_, member)) => member.validity.map(|it| it.issued),
-            None => self.today.filter(|&it| it < latest).map(|_| latest),
-        }
-        .unwrap_or_default()
-    }
-
-    /// Fails if a ban leaves its player in.
-    pub fn check_ban(&self, ledger: &Ledger, ban: &Revocation) -> Result<(), Rejected> {
-        let certified = self.last_certified(ledger, ban.player);
-        if certified > ban.issued && Some(certified) > ledger.gate.revoked_through(ban.player) {
-            return Err(Rejected::CertifiedLater(certified));
-        }
-        let is_last = ledger.roster.find(ban.player).is_some_and(|it| ledger.roster.is_last(it.0));
-        if is_last { Err(Rejected::LastVoter) } else { Ok(()) }
     }
 }

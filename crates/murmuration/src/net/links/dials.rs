@@ -48,6 +48,10 @@ impl Links {
         self.backoff.target(path.host(), path.first_hop().port(), key, is_given)
     }
 
+    pub fn knock_afresh(&mut self, now: Instant) {
+        self.backoff.start_over(now);
+    }
+
     /// Starts to knock along `path`, unless the link is being dialled that way already.
     pub fn dial(&mut self, now: Instant, far: Far, path: Path, is_given: bool) {
         if let Some(link) = self.links.get(&far)
@@ -127,7 +131,7 @@ impl Links {
                     if self.of_other_version.len() < MAX_CONNECTIONS {
                         self.of_other_version.insert(far);
                     }
-                    self.news.push_back(News::OtherVersion(Some(its)));
+                    self.news.push_back(News::OtherVersion(Some((far, its))));
                 } else if let Some(target) = self.end_knock(far, nonce, path)
                     && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
                     && let config = self.settings.dialling(far.purpose(), pass)
