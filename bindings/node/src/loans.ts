@@ -10,6 +10,8 @@
 const MAX_SORTED_KEYS = 100;
 /** An array may have holes until its rule ends, but a loop over billions of them would stop every game. */
 const MAX_HOLES = 2 ** 20;
+/** A rule may store `new Array(size)`, and then fill it. */
+const MAX_EMPTY_ARRAY = 2 ** 24;
 
 /** `{ ...borrowed }` copies this key too. It has the order in which the fields were added, which a snapshot keeps. */
 export const ORDER = Symbol("order");
@@ -61,6 +63,7 @@ const lentObject = new Proxy({}, { get: () => undefined, has: () => false, set: 
 const lentArray = new Proxy(Object.create(Array.prototype), {
   get: (inherited, key, array) => (key === "__proto__" ? undefined : Reflect.get(inherited, key, array)),
   set(_, key, value, array) {
+    if (key === ORDER) return true;
     requireKey(array, key, value);
     return Array.isArray(array) && watchItem(array, key, borrow(value));
   },
@@ -109,7 +112,7 @@ export function borrow(value: any): any {
   const loan = loans.get(value);
   if (loan) return loan.standIn ? borrow(loan.standIn) : (loan.view ?? value);
   const isArray = Array.isArray(value);
-  if (isArray && value.length > MAX_HOLES && value.length > MAX_HOLES + Object.keys(value).length) throw hole();
+  if (isArray && value.length > MAX_EMPTY_ARRAY && value.length > MAX_EMPTY_ARRAY + Object.keys(value).length) throw hole();
   const made: Loan = { prototype: Object.getPrototypeOf(value), before: [], values: new Map() };
   loans.set(value, made);
   if (made.prototype === lentArray || orders.has(made.prototype)) return value; // it is a sorted copy
