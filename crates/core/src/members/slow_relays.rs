@@ -24,6 +24,9 @@ const BURST_BYTES: f64 = 1200.0;
 const MOST_DELAY_S: f64 = 0.4;
 /// A new link has this long to find a direct path, which often begins as a relayed one. A dial takes up to 2 s.
 const TRIAL: Duration = Duration::from_secs(3);
+/// No hole can be punched to random ports, so such a link has only this long, for IPv6 or a local network. Its
+/// handshakes would otherwise fill the relay's line as a world starts (journal 2423).
+const SHORT_TRIAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SlowRelays {
@@ -98,8 +101,10 @@ impl SlowRelays {
             let is_watched = member
                 .last_accused()
                 .is_some_and(|it| ledger.head.since(it) < ACCUSATION_ROUNDS / 2);
+            let has_random_ports =
+                path.ends.iter().any(|it| it.addr.port() == Contact::RANDOM_PORTS);
             let is_costly = !path.is_direct
-                && now.since(path.since) > TRIAL
+                && now.since(path.since) > if has_random_ports { SHORT_TRIAL } else { TRIAL }
                 && slow.iter().any(|it| [contact.relay, me.relay].contains(&it.0));
             net.spared.extend((is_costly && !is_watched).then_some(contact.id));
         }
