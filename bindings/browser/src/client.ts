@@ -260,7 +260,9 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     if (kind === "accepted" || kind === "failed") this.#calls.delete(id);
     if (kind === "state" && value === "live") this.#shelf.set("link", JSON.stringify([this.#givenLink, this.link()]));
     // The stored link may name trustees that a restored world never had. The page is told once.
-    if (kind === "ended" && value.error === "unknown_history") this.#shelf.set("link", "");
+    if (kind === "ended" && value.error === "unknown_history") {
+      this.#shelf.set("link", JSON.stringify([this.#givenLink, this.#wasm({ with_gateways: this.#givenLink }).ok]));
+    }
     if (kind === "ended") this.#end(new Stopped(value.message, value.error));
   }
 

@@ -18,10 +18,10 @@ let lastHeard = -Infinity;
 export function mayDial(url: string): boolean {
   const [failure, now] = [failures.get(url), performance.now()];
   if (!failure || unclaimed.has(url)) return true;
-  const failsAlone = failure.first + SILENCE_MS < lastHeard;
+  const [failedAlone, isOutage] = [failure.first + SILENCE_MS < lastHeard, now - lastHeard > SILENCE_MS];
   // The page has lost its other gateways since, so this one gets a try at once.
-  if (failsAlone && failure.last < lastHeard && now - lastHeard > SILENCE_MS) return true;
-  const pauses = failsAlone ? PAUSES_S.alone : PAUSES_S.inOutage;
+  if (failedAlone && isOutage && failure.last < lastHeard) return true;
+  const pauses = failedAlone && !isOutage ? PAUSES_S.alone : PAUSES_S.inOutage;
   return now - failure.last >= 1000 * pauses[Math.min(failure.count, pauses.length) - 1];
 }
 

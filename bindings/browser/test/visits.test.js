@@ -126,6 +126,20 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     await until(() => sockets.length > 0 && sockets.every((it) => it.isClosed()));
   });
 
+  it("a page that hears no gateway dials each again within 20 s", async () => {
+    const [{ printed, gateway }, page] = [await daemon("host"), await chromium.tab()];
+    const mayDial = await page.evaluate(async ([link, url]) => {
+      const { byWebTransport, mayDial } = await import("/webtransport.js");
+      for (let count = 0; count < 4; count++) await new Promise((resolve) => byWebTransport(url, [Array(32).fill(0)], resolve));
+      await new Promise((resolve) => setTimeout(resolve, 1600));
+      (await m.Client.join(link, { transports: "encrypted", timeoutMs: 60_000 })).close();
+      const now = performance.now();
+      performance.now = () => now + 20_000;
+      return mayDial(url);
+    }, [printed.link, `https://${gateway}/with-other-certificates`]);
+    assert.equal(mayDial, true);
+  });
+
   it("a page gets through although Chromium delays its handshakes for the failed ones", async () => {
     const [{ printed, gateway }, page] = [await daemon("host"), await chromium.tab()];
     const state = await page.evaluate(async ([link, gateway]) => {

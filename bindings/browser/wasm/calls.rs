@@ -34,6 +34,8 @@ enum Call {
     Publish(Option<String>, Option<String>, Option<Round>),
     Status,
     Headway,
+    /// This link, with the gateways that the client knows.
+    WithGateways(String),
     Link,
     /// Opens a game with these versions and topics. The bytes are a seed, and its saved outbox.
     Open(Value),
@@ -174,6 +176,10 @@ impl Joined {
                 return Ok(client.publish(now, post, key.as_deref().map(str::as_bytes))?.0.into());
             }
             Call::Status => return Ok(report::status(client.status())),
+            Call::WithGateways(link) => {
+                let link = Link { gateways: client.link().gateways, ..parse("link", &link)? };
+                return Ok(link.to_string().into());
+            }
             Call::Headway => return Ok(client.headway().into()),
             Call::TakeOutbox => {
                 let outbox = self.game.as_mut().and_then(|it| it.take_outbox());

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use murmuration_chain::types::codec::pack;
-use murmuration_chain::types::{CheckpointId, Founding, Hash, Mark, World};
+use murmuration_chain::types::{CheckpointId, Founding, Hash, HistoryId, Mark, World};
 use serde::{Deserialize, Serialize};
 
 use crate::ticket::{Layout, from_text, to_text};
@@ -48,6 +48,9 @@ pub struct Link {
     pub mark: Option<Mark>,
     /// Gateways to try, the issuer first. Each names others.
     pub gateways: Vec<Address>,
+    /// The history of those trustees, if its issuer has said. It follows the rest, where older releases ignore it.
+    #[serde(skip)]
+    pub history: Option<HistoryId>,
 }
 
 /// Why some text is no link.
@@ -77,7 +80,10 @@ impl From<TicketError> for LinkError {
 
 impl fmt::Display for Link {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&to_text(PREFIX, pack(self)))
+        f.write_str(&to_text(
+            PREFIX,
+            self.history.map_or_else(|| pack(self), |it| pack(&(self, it))),
+        ))
     }
 }
 
@@ -90,9 +96,22 @@ impl FromStr for Link {
                 let Layout { world, invite, checkpoint, founding, mark, gateways, .. } =
                     text.parse()?;
                 let founding = founding.ok_or(LinkError::NoGateway)?;
-                Self { world, founding, pass: Pass::of(&invite), checkpoint, mark, gateways }
+                Self {
+                    world,
+                    founding,
+                    pass: Pass::of(&invite),
+                    checkpoint,
+                    mark,
+                    gateways,
+                    history: None,
+                }
             }
-            bytes => postcard::from_bytes(&bytes?).map_err(|_| LinkError::OtherFormat)?,
+            bytes => {
+                let bytes = bytes?;
+                let (link, rest) =
+                    postcard::take_from_bytes(&bytes).map_err(|_| LinkError::OtherFormat)?;
+                Self { history: postcard::from_bytes(rest).ok(), ..link }
+            }
         };
         if link.world.round_ms == 0 {
             return Err(LinkError::Damaged);

@@ -26,6 +26,7 @@ async fn a_client_speaks_tls_to_a_proxy_without_the_programs_default_provider() 
         pass: Pass::of(&[1; 32]),
         checkpoint: None,
         mark: None,
+        history: None,
         gateways: vec![format!("wss://{}/", proxy.local_addr().unwrap()).parse().unwrap()],
     };
     let config = Config { link, identity, start: Start::Recent, topics: None };

@@ -37,6 +37,8 @@ const SCOUTING: (u32, Duration, Duration) =
     (32, Duration::from_millis(200), Duration::from_secs(60));
 /// A hub counts as this much farther, since its clients' packets would delay every member's rounds (journal 1881).
 const HUBS_TOLL: Duration = Duration::from_millis(120);
+/// A gateway names a round to a client of topics that is up to so many before its last head.
+const CLAIMS_LAG: u64 = 3;
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
@@ -57,8 +59,10 @@ pub(super) struct Connection {
     pub asked: Vec<Object>,
     /// The reader's course when this gateway was told to follow.
     pub follows: Option<u64>,
-    /// It was ready while the client's rounds still came, so it has not started since from a backup.
+    /// It was ready while the client's run still sealed rounds, so it has not started since from a backup.
     pub is_of_same_run: bool,
+    /// Rounds after this one were sealed after it was ready.
+    ready_by: Option<Round>,
     dialled: Time,
     acked: (u64, Time),
     strikes: u32,
@@ -155,9 +159,17 @@ impl Connections {
         (self.serving, self.watch) = (None, None);
     }
 
-    /// The serving gateway has sent more of the client's run.
-    pub fn note_same_run(&mut self) {
-        self.all.iter_mut().for_each(|it| it.is_of_same_run |= it.head.is_some());
+    /// The serving gateway has sent a round, or a head of one. An old one does not show that its run goes on.
+    pub fn note_round(&mut self, round: Round) {
+        let claim = self.server().and_then(|it| it.head).unwrap_or_default();
+        for it in self.all.iter_mut().filter(|it| it.head.is_some()) {
+            it.is_of_same_run |= round > *it.ready_by.get_or_insert(round.max(claim + CLAIMS_LAG));
+        }
+    }
+
+    /// The client takes the run of this gateway, and knows of no other's.
+    pub fn take_run_of(&mut self, id: ConnectionId) {
+        self.all.iter_mut().for_each(|it| (it.is_of_same_run, it.ready_by) = (it.id == id, None));
     }
 
     pub fn leave(&mut self, now: Time, id: ConnectionId, fault: Fault) {
@@ -226,6 +238,7 @@ impl Connections {
             it.distance() < far * 2 / 3
                 && it.head >= Some(head - QUIET_BATCH)
                 && it.strikes == 0
+                && it.is_of_same_run
                 && !it.is_silent
                 && self.directory.is_blameless(&it.address)
         };
@@ -271,6 +284,7 @@ impl Connections {
             asked: Vec::new(),
             follows: None,
             is_of_same_run: false,
+            ready_by: None,
             dialled: now,
             acked: (0, now),
             strikes: 0,

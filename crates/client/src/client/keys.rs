@@ -12,6 +12,10 @@ use super::trust::Trust;
 /// The world honours a key for this long.
 const LIFE_MS: u64 = 10 * 60 * 1000;
 
+pub(super) fn round_of(receipt: &Receipt) -> Round {
+    Round(receipt.id.timestamp.0 >> 8)
+}
+
 /// Whether a key has made an event.
 pub(super) enum Verdict {
     /// With this receipt, and this fingerprint of its contents.
@@ -97,7 +101,7 @@ impl Keys {
         let binds = |it: &Receipt| match table {
             _ if since.is_some() || is_spent => true,
             Some(_) if listed.is_some() => true,
-            _ => Round(it.id.timestamp.0 >> 8) + self.life_rounds >= head,
+            _ => round_of(it) + self.life_rounds >= head,
         };
         let latest = listed.into_iter().chain(event).max_by_key(|it| it.0.position);
         match (latest, any_table) {

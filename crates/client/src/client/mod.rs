@@ -71,8 +71,8 @@ pub struct Client {
     progress: (Round, Time, Time),
     /// The history that stands, as far as it has allowed for that, and the latest round that it has proved of it.
     reached: (HistoryId, Round),
-    /// Since when its gateways have not known its history, and the round that one named then.
-    unknown_since: Option<(Time, Round)>,
+    /// Since when its gateways have not known its history, and the first and the last round that they have named since.
+    unknown_since: Option<(Time, Round, Round)>,
     /// The objects that it has fetched since it was last live, and the latest old round that it has been sent.
     gains: (BTreeSet<Object>, Round),
     ended: Option<Ended>,
@@ -298,6 +298,7 @@ impl Client {
         Link {
             gateways,
             mark,
+            history: self.hands.trust.pinned_history(),
             checkpoint: self.hands.trust.latest_checkpoint(),
             ..self.link.clone()
         }
@@ -392,8 +393,10 @@ impl Client {
 
     fn on_reply(&mut self, id: ConnectionId, mut reply: Reply) -> Result<(), Trouble> {
         let is_server = self.connections.server().is_some_and(|it| it.id == id);
-        if is_server && matches!(reply, Reply::Round(_) | Reply::SignedHead(_)) {
-            self.connections.note_same_run();
+        match &reply {
+            Reply::Round(it) if is_server => self.connections.note_round(it.round),
+            Reply::SignedHead(it) if is_server => self.connections.note_round(it.head.end.round),
+            _ => {}
         }
         let connection = self.connections.get(id).expect("the caller has found it");
         match &mut reply {

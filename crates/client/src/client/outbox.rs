@@ -20,7 +20,7 @@ use murmuration_chain::types::{
 };
 
 use super::connections::Connections;
-use super::keys::{Keys, Verdict};
+use super::keys::{Keys, Verdict, round_of};
 use super::trust::Trust;
 use super::{Fault, Output, Receipt};
 use crate::wire::Request;
@@ -53,6 +53,8 @@ struct Entry {
     signed: Option<(ClientEvent, Option<Time>)>,
     /// The last round that could deliver any copy, until the client has seen that round.
     valid_until: Option<(HistoryId, Round)>,
+    /// No copy's event is before this round. An older event with its key may be one that the world has forgotten.
+    signed_at: Round,
     lives: u32,
     /// Its key had no event when it was signed, as far as the client has seen since.
     is_undelivered: bool,
@@ -180,6 +182,7 @@ impl Outbox {
             calls: [(ticket, now)].into(),
             signed: None,
             valid_until: None,
+            signed_at: Round(u64::MAX),
             lives: 0,
             is_undelivered: chosen.is_none(),
             is_new: chosen.is_none(),
@@ -206,7 +209,9 @@ impl Outbox {
         if own.is_none_or(|it| self.entries[it].key != Key::Fresh(key)) {
             self.keys.note_event(key, receipt, post.fingerprint());
         }
-        let Some(index) = own.filter(|&it| self.entries[it].valid_until.is_some()) else { return };
+        let Some(index) = own.filter(|&it| self.entries[it].signed_at <= round_of(&receipt)) else {
+            return;
+        };
         let (first, entry) = (&self.entries[0], &self.entries[index]);
         let follows = entry.signed.as_ref().and_then(|it| it.0.terms.follows);
         let has_old_event = follows == Some(first.key) && !first.is_undelivered;
@@ -373,8 +378,13 @@ impl Outbox {
     ) -> Result<(), Answer> {
         let (entry, head) = (&mut self.entries[index], self.head);
         match self.keys.judge(entry.key, head, ledger.map(|it| &it.clients), trust) {
+            Verdict::Delivered(old, _)
+                if entry.valid_until.is_some() && round_of(&old) < entry.signed_at =>
+            {
+                return Ok(());
+            }
             Verdict::Delivered(receipt, fingerprint) => {
-                self.keys.note_call(entry.key, Round(receipt.id.timestamp.0 >> 8));
+                self.keys.note_call(entry.key, round_of(&receipt));
                 self.keys.note_event(entry.key.number(), receipt, fingerprint);
                 return Err(entry.outcome(receipt, fingerprint));
             }
@@ -395,6 +405,7 @@ impl Outbox {
         entry.is_new |= entry.is_undelivered && self.alone_from <= Some(head);
         entry.is_only_use |= self.keys.note_call(entry.key, head);
         entry.valid_until = entry.valid_until.max(Some((terms.history, terms.until)));
+        entry.signed_at = entry.signed_at.min(head);
         // What it saw further on may have been of another run.
         (entry.signed, self.seen) = (Some((event, None)), self.position);
         Ok(())

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use murmuration_chain::histories::Lineage;
-use murmuration_chain::params::QUIET_BATCH;
-use murmuration_chain::types::{Position, Round};
+use murmuration_chain::params::{QUIET_BATCH, WINDOW};
+use murmuration_chain::types::Position;
 
 use super::reader::{self, Trouble};
 use super::{Client, Ended, Fault, Start};
@@ -16,6 +16,8 @@ use crate::ConnectionId;
 
 /// A running gateway hears of a recovery or a handover well within this. A page's `join` waits a little longer.
 const TIME_TO_HEAR: Duration = Duration::from_secs(8);
+/// Trustees sit within about so many rounds of their draw.
+const TRUSTEES_SIT_WITHIN: u64 = 2 * WINDOW;
 
 impl Client {
     fn prove_again(&mut self) {
@@ -26,8 +28,8 @@ impl Client {
 
     /// This gateway serves the client from now on.
     pub(super) fn review_run(&mut self, id: ConnectionId) {
-        let server = self.connections.get(id).expect("the caller has found it");
-        if !std::mem::replace(&mut server.is_of_same_run, true) {
+        if self.connections.get(id).is_some_and(|it| !it.is_of_same_run) {
+            self.connections.take_run_of(id);
             self.prove_again();
         }
     }
@@ -39,9 +41,7 @@ impl Client {
             self.reached = (histories.latest(), round.min(branch.round));
             self.hands.outbox.go_back(branch.position);
             self.prove_again();
-            if self.hands.trust.trustees.is_some() {
-                self.hands.trust.pin_last_recovery();
-            }
+            self.hands.trust.pin_last_recovery();
             if round > branch.round && self.cursor().is_some_and(|it| it.heeds_time) {
                 return Err(Ended::GivenUp(branch.position).into());
             }
@@ -59,17 +59,21 @@ impl Client {
             return Err(Fault::Lacks.into());
         } else if !(is_last_hope && (is_unknown || is_astray)) {
             return Ok(true);
-        } else if is_astray && self.hands.trust.pin_last_recovery() {
-            return Ok(false);
         }
         let claim = self.connections.server().and_then(|it| it.head).unwrap_or_default();
-        let (since, first_claim) = *self.unknown_since.get_or_insert((self.now, claim));
-        // A client that has been served outwaits a gateway that is only cut off.
-        let may_be_cut_off = self.reached.1 > Round(0) && claim <= first_claim + QUIET_BATCH;
-        if self.now.since(since) > TIME_TO_HEAR && !may_be_cut_off {
-            return Err(Ended::UnknownHistory.into());
+        let is_behind = !is_unknown && claim <= trust.pin.round() + TRUSTEES_SIT_WITHIN;
+        let must_wait = is_unknown || (self.topics.is_some() && trust.trustees.is_none());
+        let (since, first, last) = self.unknown_since.get_or_insert((self.now, claim, claim));
+        if is_behind {
+            (*since, *first) = (self.now, claim);
         }
-        Ok(!is_unknown)
+        // A gateway that stands still may only be cut off.
+        if self.now.since(*since) > TIME_TO_HEAR && claim > *first + QUIET_BATCH {
+            return Err(Ended::UnknownHistory.into());
+        } else if std::mem::replace(last, claim) != claim && must_wait {
+            self.hands.trust.renew();
+        }
+        Ok(!must_wait)
     }
 
     /// The cursor has had events or a time after this position that do not stand.

@@ -27,6 +27,8 @@ pub(super) struct Trust {
     /// The latest trustees that it knows, and themselves once it has seen them.
     pub pin: Pin,
     pub trustees: Option<Arc<Trustees>>,
+    /// That of its link's trustees.
+    links_history: Option<HistoryId>,
     /// Those that were true when it learned of them, oldest first.
     pub checkpoints: Vec<CheckpointId>,
     /// Those up to this round are of the run that it is being shown. Later ones may be of a lost run.
@@ -50,6 +52,7 @@ impl Trust {
             notary: Notary::new(link.world.id(), scheme),
             pin,
             trustees: None,
+            links_history: link.history,
             histories: Histories::default(),
             checkpoints: Vec::from_iter(link.checkpoint),
             sure_through: Round(0),
@@ -134,20 +137,25 @@ impl Trust {
         is_doubtful
     }
 
-    /// Goes by the trustee that the owner's last recovery has seated, unless its own are known to come after that.
-    /// Nothing but this signature of the owner's moves the pin back. Returns whether it has moved.
-    pub fn pin_last_recovery(&mut self) -> bool {
+    /// Goes by the trustee that the owner's last recovery has seated, if its own are known to come before that.
+    /// Nothing but this signature of the owner's moves the pin back.
+    pub fn pin_last_recovery(&mut self) {
         let latest = self.histories.latest();
         let seated = self.histories.get(latest).and_then(Trustees::of_recovery);
-        let Some(seated) = seated.filter(|_| self.history() < latest) else { return false };
-        if self.trustees.is_some()
-            && let Lineage::Until(branch) = self.histories.lineage(self.history())
-        {
+        let Some((seated, own)) = seated.zip(self.pinned_history().filter(|&it| it < latest))
+        else {
+            return;
+        };
+        if let Lineage::Until(branch) = self.histories.lineage(own) {
             self.checkpoints.retain(|it| it.round <= branch.round);
         }
         (self.pin, self.trustees) = (Pin::Trustees(seated.mark()), Some(seated.into()));
         self.descent = Some(Descent::new(self.pin));
-        true
+    }
+
+    /// That of its pin, if it knows.
+    pub fn pinned_history(&self) -> Option<HistoryId> {
+        self.trustees.as_ref().map(|it| it.history).or(self.links_history)
     }
 
     /// That of its trustees.

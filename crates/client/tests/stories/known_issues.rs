@@ -161,3 +161,20 @@ fn known_issue_a_client_serves_a_place_with_no_checksum_after_a_restored_backup(
     town.run(8.0);
     assert!(town.players[player].events().is_empty(), "it reads on in another run");
 }
+
+/// It cannot tell that from a gateway that is behind. It is told once an event comes.
+#[test]
+#[should_panic(expected = "its clock stands still")]
+fn known_issue_a_restore_that_loses_only_empty_rounds_stops_a_clients_clock() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    let player = town.join_for_ore(Start::Recent);
+    town.players[player].client.heed_time();
+    town.run(50.0);
+    let before = town.players[player].client.status().time;
+    town.restore(backup);
+    town.run(30.0);
+    let player = &town.players[player];
+    let goes_on = player.client.status().time.as_secs() > before.as_secs() + 2;
+    assert!(player.ended.is_some() || goes_on, "its clock stands still");
+}

@@ -153,3 +153,26 @@ fn a_client_that_has_ended_or_is_full_refuses_no_call_that_may_be_a_retry() {
         assert_eq!(town.players[player].answers[&ticket], None);
     }
 }
+
+#[test]
+fn an_event_whose_key_the_world_has_forgotten_answers_no_new_call() {
+    let mut town = Town::of(1);
+    for text in ["old", "new"] {
+        let player = visit(&mut town, true);
+        town.houses[0].censors = true;
+        for key in 0..14 {
+            let post = Post { topic: ore(), payload: text.into() };
+            town.players[player].client.publish(town.now, post, Some(&[key])).unwrap();
+        }
+        town.run(0.1);
+        town.players[player].client.restart(town.now, Start::After(Position(0).into()));
+        town.run(2.5);
+        town.houses[0].censors = false;
+        town.run(20.0);
+        let receipts =
+            town.players[player].answers.values().map(|it| it.unwrap().unwrap().position);
+        assert_eq!((receipts.len(), Vec::from_iter(receipts)), (14, copies_of(&town, text)));
+        town.players[player].is_asleep = true;
+        town.run(660.0);
+    }
+}

@@ -4,7 +4,7 @@ use murmuration_chain::topics::Topics;
 use murmuration_chain::types::rng::Rng;
 use murmuration_chain::types::*;
 use murmuration_client::wire::{Object, Reply};
-use murmuration_client::{Bookmark, Config, Delivery, Ended, Item, Start};
+use murmuration_client::{Bookmark, Config, Delivery, Ended, Item, Link, Start};
 
 use crate::town::{Player, Town, identity, ore};
 
@@ -202,6 +202,9 @@ fn a_history_or_trustees_that_no_gateway_knows_end_a_client() {
     let start = Start::After(Bookmark::new(Position(1), HistoryId(77)));
     let players = [town.join(town.config(start)), town.join_for_ore(start), town.join(lost)];
     town.run(16.0);
+    assert!(town.players[..2].iter().all(|it| it.ended.is_some()));
+    // Until the world has passed the round of those trustees, its gateway may only be behind.
+    town.run(40.0);
     assert_eq!(players.map(|it| town.players[it].ended), [Some(Ended::UnknownHistory); 3]);
 }
 
@@ -209,7 +212,7 @@ fn a_history_or_trustees_that_no_gateway_knows_end_a_client() {
 fn a_client_outwaits_a_gateway_that_is_cut_off_and_gives_nothing_up() {
     let mut town = Town::of(3);
     // No member reaches it any more, and it has no room for clients yet.
-    (town.houses[2].id, town.houses[2].budget) = (identity(99).id(), 0);
+    (town.houses[2].is_cut_off, town.houses[2].budget) = (true, 0);
     let players = [None, Topics::new(ore()).ok()].map(|topics| {
         let mut config = Config { topics, ..town.config(Start::After(Bookmark::default())) };
         config.link.gateways.extend(town.link(2).gateways);
@@ -235,7 +238,7 @@ fn a_link_with_a_lost_checkpoint_leads_into_a_world_that_has_only_its_first() {
         town.houses[0].is_down = members > 1;
         town.chatter(30.0, 16_000);
         let mut link = town.link(members - 1);
-        link.gateways = town.link(0).gateways;
+        (link.gateways, link.history) = (town.link(0).gateways, Some(HistoryId(0)));
         assert!(link.checkpoint.unwrap().round > Round(0));
         if members > 1 {
             town.recover();
@@ -277,4 +280,79 @@ fn a_client_of_quiet_topics_that_reconnects_goes_back_only_to_the_last_checkpoin
     }));
     assert_can_publish(&mut town, &[player], "after the silence");
     assert_eq!(town.players[player].gaps(), []);
+}
+
+#[test]
+fn a_new_client_outwaits_a_gateway_that_is_behind_its_link() {
+    let mut town = Town::of(3);
+    town.houses[2].is_cut_off = true;
+    town.run(20.0);
+    (0..3).for_each(|_| town.add_member());
+    town.chatter(40.0, 8000);
+    assert_ne!(town.link(0).mark, town.link(2).mark);
+    let link = Link { gateways: town.link(2).gateways, ..town.link(0) };
+    [0, 1, 3, 4, 5].into_iter().for_each(|it| town.houses[it].lie = Some(Box::new(|_| None)));
+    for topics in [None, Topics::new(ore()).ok()] {
+        town.join(Config { link: link.clone(), topics, ..town.config(Start::Recent) });
+    }
+    town.run(40.0);
+    assert!(town.players.iter().all(|it| it.ended.is_none()));
+    town.houses[2].is_cut_off = false;
+    town.run_until(|it| it.players.iter().all(|it| it.client.status().phase == Phase::Live));
+}
+
+#[test]
+fn an_earlier_recovery_moves_no_link_back_to_its_one_seat() {
+    let mut town = Town::of(2);
+    town.recover();
+    let copy = town.houses[0].log.clone();
+    (0..2).for_each(|_| town.add_member());
+    town.run(30.0);
+    let first = town.join_for_ore(Start::Recent);
+    town.run(5.0);
+    let link = town.players[first].client.link().to_string().parse().unwrap();
+    town.houses.iter_mut().for_each(|it| it.is_down = true);
+    town.restore(copy);
+    let topics = Topics::new(ore()).ok();
+    let player = town.join(Config { link, topics, ..town.config(Start::Recent) });
+    town.chatter(60.0, 10);
+    assert!(town.players[player].items.is_empty());
+}
+
+#[test]
+fn a_client_that_replays_a_lost_run_proves_its_place_at_the_restored_host() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    town.chatter(0.5, 10);
+    town.run(1.0);
+    // A second gateway has the lost run, and seals no more of it.
+    let mut lost = Town::of(1);
+    lost.chatter(0.5, 10);
+    lost.run(1.0);
+    let end = lost.houses[0].peer.status(lost.now).round;
+    let mut guest = lost.houses.remove(0);
+    guest.id = identity(99).id();
+    guest.lie = Some(Box::new(move |reply| match reply {
+        Reply::Head(_) => Some(Reply::Head(end)),
+        Reply::Round(it) if it.round > end => None,
+        other => Some(other),
+    }));
+    town.houses.push(guest);
+    town.restore(backup);
+    for _ in 0..8 {
+        let mut config = town.config(Start::After(Bookmark::default()));
+        config.link.gateways.extend(town.link(1).gateways);
+        town.join(config);
+    }
+    // The clients begin at the guest, with the host standing by.
+    town.houses[0].lie = Some(Box::new(move |it| {
+        Some(if let Reply::Head(_) = it { Reply::Head(end - 1) } else { it })
+    }));
+    town.chatter(1.5, 20);
+    town.houses[0].lie = None;
+    town.chatter(10.0, 20);
+    assert!(town.players.iter().any(|it| it.ended.is_some()));
+    for events in town.players.iter().map(Player::events) {
+        assert!(town.houses.iter().any(|it| it.events.starts_with(&events)));
+    }
 }

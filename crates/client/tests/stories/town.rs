@@ -38,6 +38,8 @@ pub struct House {
     pub oldest: Round,
     pub lie: Option<Lie>,
     pub is_down: bool,
+    /// It runs, and serves clients, but no datagram passes.
+    pub is_cut_off: bool,
     pub censors: bool,
     /// It drops about one in so many of its clients' events, unless this is 0.
     pub drops_one_in: usize,
@@ -264,6 +266,7 @@ impl Town {
             oldest: Round(0),
             lie: None,
             is_down: false,
+            is_cut_off: false,
             censors: false,
             drops_one_in: 0,
             is_hub: false,
@@ -281,6 +284,7 @@ impl Town {
             pass: pass(),
             checkpoint: peer.newcomers_checkpoint(Round(0)),
             mark: peer.present_mark(),
+            history: None,
             gateways: vec![socket(house).into()],
         }
     }
@@ -350,7 +354,7 @@ impl Town {
         while self.now < end {
             self.now = self.now + STEP;
             for (from, to, bytes) in std::mem::take(&mut self.datagrams) {
-                let mut up = self.houses.iter_mut().filter(|it| !it.is_down);
+                let mut up = self.houses.iter_mut().filter(|it| !it.is_down && !it.is_cut_off);
                 if let Some(house) = up.find(|it| it.id == to) {
                     house.peer.handle_datagram(self.now, from, &bytes);
                 }
@@ -393,6 +397,7 @@ impl Town {
         }
         while let Some(output) = house.peer.poll_output() {
             match output {
+                core::Output::Send { .. } if house.is_cut_off => {}
                 core::Output::Send { to, datagram, .. } => {
                     self.datagrams.push((house.id, to, datagram))
                 }

@@ -269,6 +269,7 @@ impl Sample {
         let link = named.iter().find_map(|&index| {
             let peer = hosts(self.gateways[index].0).node()?.peer()?;
             Some(Link {
+                history: None,
                 world: stage.world.clone(),
                 founding: peer.founding()?,
                 pass: pass(),
