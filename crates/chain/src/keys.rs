@@ -16,7 +16,7 @@ use crate::types::codec::prefix;
 use crate::types::{Event, PeerId, Position, Round, Timestamp, World};
 
 /// A key is honoured for at least this long after its event was stamped, in the world's time.
-const KEY_LIFE_MS: u64 = 10 * 60 * 1000;
+pub const KEY_LIFE_MS: u64 = 10 * 60 * 1000;
 /// While there are no more publishers than this, none is forgotten, however long it stays away.
 const FEW_PUBLISHERS: usize = 1024;
 /// The ledger has room for this many keys, and some more for each member. The reference workload,

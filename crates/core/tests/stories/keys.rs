@@ -223,6 +223,24 @@ fn a_retry_never_becomes_a_new_event_by_outlasting_its_key() {
 }
 
 #[test]
+fn nor_does_one_that_goes_on_through_a_long_cut() {
+    let (mut village, _) = three_calls_and_an_empty_disk();
+    village.drop_history();
+    village.trust_the_newest_checkpoint();
+    village.come_back();
+    village.isolate(&[CALLER]);
+    for retry in 0..9 {
+        assert_eq!(village.call("second"), None);
+        if retry == 7 {
+            village.cut.clear();
+        }
+        village.run(100.0);
+    }
+    assert_eq!(village.call("new"), Some(village.only("new")));
+    village.only("second");
+}
+
+#[test]
 fn keys_that_nobody_retains_are_unknown_until_they_expire() {
     let (mut village, _) = three_calls_and_an_empty_disk();
     village.drop_history();
