@@ -523,3 +523,188 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1802](1802-one-stride-for-all.md) One stride for all
 - [1803](1803-a-thousand-with-a-prompt-router.md) A thousand real peers, with a prompt router
 - [1804](1804-a-slow-uplinks-lead.md) A slow uplink's lead comes out of the deadline
+
+### The game layer
+
+- [2000](2000-a-moves-identity.md) A move's identity
+- [2001](2001-a-page-that-was-ready-too-soon-dropped-a-move.md) A page that was ready too soon dropped a move
+- [2002](2002-two-tabs-confirmed-moves-that-never-happened.md) Two tabs confirmed moves that never happened
+- [2003](2003-a-browsers-crash-doubled-a-move.md) A browser's crash doubled a move
+- [2004](2004-the-back-button-dropped-a-move.md) The Back button dropped a move
+- [2005](2005-a-restored-backup-doubled-a-move.md) A restored backup doubled a move
+- [2006](2006-outcomes-that-were-never-reported.md) Outcomes that were never reported
+- [2007](2007-a-move-of-one-world-had-its-turn-in-another.md) A move of one world had its turn in another
+- [2008](2008-one-damaged-byte-emptied-the-outbox.md) One damaged byte emptied the outbox
+- [2009](2009-a-commitment-did-not-outlast-a-crash.md) A commitment did not outlast a crash
+- [2010](2010-the-second-edition.md) The second edition of the game layer
+- [2011](2011-the-log-outran-the-last-snapshot.md) The log outran the last snapshot
+- [2012](2012-a-game-that-had-drifted-was-never-told.md) A game that had drifted was never told
+- [2013](2013-a-showdown-that-outlived-the-log-stopped-every-game.md) A showdown that outlived the log stopped every game
+- [2014](2014-a-page-that-loaded-during-a-showdown-lost-its-bid.md) A page that loaded during a showdown lost its bid
+- [2015](2015-a-float-reached-rusts-rules-changed.md) A float reached Rust's rules changed
+- [2016](2016-a-rust-game-stored-what-it-could-not-read.md) A Rust game stored what it could not read
+- [2017](2017-a-recovery-dropped-a-players-account.md) A recovery dropped a player's account
+- [2018](2018-a-second-device-replaced-a-sealed-bid.md) A second device replaced a sealed bid
+- [2019](2019-a-ban-left-a-key-its-account.md) A ban left a key its account
+- [2020](2020-a-mended-game-did-not-end-a-split.md) A mended game did not end a split
+- [2021](2021-a-tentative-move-was-never-withdrawn.md) A tentative move was never withdrawn
+- [2022](2022-a-power-cut-can-lose-the-last-move.md) A power cut can lose the last move
+- [2023](2023-a-session-stopped-sending-when-the-ledger-moved-on.md) A session stopped sending when the ledger moved on
+- [2024](2024-a-hosts-renewal-took-its-account.md) A host's renewal took its account
+- [2025](2025-a-ban-reached-only-one-topic.md) A ban reached only one topic
+- [2026](2026-an-outbox-overtook-its-own-moves.md) An outbox overtook its own moves
+- [2027](2027-a-host-gave-out-its-own-view-of-its-name.md) A host gave out its own view of its name
+- [2028](2028-a-name-with-only-ipv6-could-not-be-joined.md) A name with only IPv6 could not be joined
+- [2029](2029-a-banned-key-bid-for-its-old-account.md) A banned key bid for its old account
+- [2030](2030-an-outbox-outgrew-a-pages-storage.md) An outbox outgrew a page's storage
+
+### Games' states and the packages
+
+- [2100](2100-a-move-that-names-proto.md) A move that names `__proto__`
+- [2101](2101-the-last-index-of-an-array.md) An index that a snapshot drops
+- [2102](2102-a-setter-that-was-not-undone.md) A change through a setter was not undone
+- [2103](2103-a-rule-that-runs-out-of-stack.md) A rule ran out of stack at one player only
+- [2104](2104-a-state-too-deep-to-save.md) A state grew too deep to save
+- [2105](2105-records-of-one-name.md) A snapshot changed a record's class
+- [2106](2106-a-set-that-the-rule-has-just-stored.md) A set that the same rule had stored had hash order
+- [2107](2107-a-migration-in-hash-order.md) A migration read sets in hash order
+- [2108](2108-the-order-of-a-records-fields.md) A snapshot reordered a record's fields
+- [2109](2109-a-record-with-slots.md) A record with slots lost its fields
+- [2110](2110-a-set-of-records.md) A set of records ended every session
+- [2111](2111-telling-a-list.md) `tell` of a list undid its rule
+- [2112](2112-a-moves-declared-types.md) A move got strings for its integer keys
+- [2113](2113-a-cached-property.md) The screen changed the state through a cached property
+- [2114](2114-a-signal-in-a-rule.md) A signal's exception refused a move at one player
+- [2115](2115-fields-of-one-name.md) A snapshot in C# merged fields of one name
+- [2116](2116-a-fixed-buffer.md) A snapshot in C# cut a fixed buffer
+- [2117](2117-a-listener-that-throws.md) A listener that threw froze its session
+- [2118](2118-outcomes-in-pythons-queue.md) Python's queue lost outcomes
+- [2119](2119-a-snapshot-from-a-reused-buffer.md) A client stored a later state under an earlier place
+- [2120](2120-a-poll-that-fell-behind.md) Python's `poll` fell behind without end
+- [2121](2121-another-daemon-on-the-old-port.md) A client gave up while another daemon had its port
+- [2122](2122-calls-after-a-stop.md) Calls to a stopped peer gave other codes
+- [2123](2123-a-forked-worker-keeps-the-folder.md) A forked worker kept a stopped peer's folder
+- [2124](2124-a-stream-after-ctrl-c.md) A client's stream ended silently after Ctrl-C
+- [2125](2125-events-past-a-gap.md) A game in C# that quit played on past a gap
+- [2126](2126-a-batch-that-lands-after-never.md) A batch that was given up landed after `never`
+- [2127](2127-a-deletion-that-comes-late.md) A deletion that came late removed a later commit
+- [2128](2128-a-change-of-directory.md) A peer lost its folder at a change of directory
+- [2129](2129-a-client-in-a-forked-worker.md) A client never published in a forked worker
+- [2130](2130-an-answer-cut-in-its-headers.md) A cut answer was taken for an empty snapshot
+- [2131](2131-a-status-as-a-place.md) A status lost its checksum as a place
+- [2132](2132-a-resumed-programs-numbers.md) A resumed program got old receipts
+- [2133](2133-the-eased-fault-tests-run-again.md) Some eased fault tests, run at their old sizes
+
+### Clients and gateways
+
+- [2200](2200-a-key-that-a-crash-lost.md) A browser's crash lost a new player's key
+- [2201](2201-a-move-stored-after-its-call.md) A page stored a move only after its call
+- [2202](2202-a-client-that-mixed-two-runs.md) An open client mixed two runs of events
+- [2203](2203-a-place-that-topics-took-unchecked.md) A client of topics took a place unchecked
+- [2204](2204-times-of-given-up-rounds.md) A client kept the time of given-up rounds
+- [2205](2205-signing-for-rounds-to-come.md) After a recovery a live client could not publish
+- [2206](2206-a-link-of-a-lost-run.md) A stored link locked a page out
+- [2207](2207-a-game-that-ended-at-a-recovery.md) A page's game ended at a recovery
+- [2208](2208-a-join-without-end.md) `join` could wait for good
+- [2209](2209-a-retry-that-cut-the-chain.md) A retry let a later call overtake earlier ones
+- [2210](2210-keys-that-everyone-forgot.md) A retry made a second event once many keys had been used
+- [2211](2211-a-false-refusal.md) A stopped client refused the retry of a delivered event
+- [2212](2212-young-calls.md) A young call ended with the oldest
+- [2213](2213-a-retrys-place.md) A retry's receipt had another place
+- [2214](2214-a-needless-gap.md) A client that had slept took a needless gap
+- [2215](2215-a-third-gateway.md) A client tried no third gateway for a call
+- [2216](2216-a-gateway-with-no-snapshot.md) A gateway with no game had no snapshot
+- [2217](2217-chromiums-throttle.md) Chromium's throttle cut pages off for minutes
+- [2218](2218-a-sandboxed-frame.md) A page in a sandboxed frame could not join
+- [2219](2219-two-providers-of-tls.md) A Rust client panicked at `wss://` gateways
+- [2220](2220-a-stranger-who-reconnects.md) A stranger who kept reconnecting starved a gateway's clients
+- [2221](2221-pongs-outside-the-budget.md) A gateway's pongs were in no budget
+- [2222](2222-a-gateway-without-ipv6.md) A page could not reach a gateway whose name also has IPv6
+- [2223](2223-a-gateways-own-quarter.md) Clients took the quarter that a gateway keeps for its own game
+- [2224](2224-a-gateway-that-is-only-behind.md) A gateway that was only behind ended a client
+- [2225](2225-old-rounds-vouched-for-a-standby.md) Replayed rounds vouched for a standby of another run
+- [2226](2226-an-old-event-answered-a-new-call.md) A replayed event answered a new call
+- [2227](2227-an-old-recovery-moved-a-pin-back.md) An old recovery moved a later link's trustees back
+- [2228](2228-a-long-pause-in-an-outage.md) A page kept a long pause for a host in an outage
+- [2229](2229-a-restore-of-empty-rounds.md) A restore that loses only empty rounds stops a client's clock
+
+### Recoveries and stored data
+
+- [2300](2300-a-recovery-from-an-old-roll.md) A recovery from an old roll stopped a running world
+- [2301](2301-a-recovery-did-not-wait-for-a-survivor.md) A recovery did not wait for a survivor's history
+- [2302](2302-a-roll-call-never-ended.md) A roll call never ended when the lasting contacts were dead
+- [2303](2303-open-writes-deleted-confirmed-snapshots.md) Snapshots that were being written at a stop deleted the confirmed ones
+- [2304](2304-the-read-token-spoke-for-the-game.md) The read-only token spoke for the game
+- [2305](2305-a-late-wrong-snapshot.md) A wrong snapshot that arrived late outlived its desync
+- [2306](2306-a-polite-stop-removed-the-watermark.md) After a polite stop, a rollback went unnoticed
+- [2307](2307-a-time-that-was-on-no-disk.md) A game was told a time that was on no disk
+- [2308](2308-a-ban-dropped-as-empty-rounds.md) A daemon dropped a confirmed ban as empty rounds
+- [2309](2309-one-position-had-two-places.md) A true place was called given up
+- [2310](2310-a-log-that-had-lost-its-end.md) A log that was gone passed its check
+- [2311](2311-suspend-succeeded-while-needed.md) `suspend` succeeded while a friend needed the seat
+- [2312](2312-a-suspect-caught-up-for-ever.md) A suspect said `catching_up` for ever
+- [2313](2313-a-follower-was-told-to-recover.md) The status advised a recovery where dropping a flag would do
+- [2314](2314-a-banned-peer-ran-on.md) A banned peer ran on, and advised a recovery
+- [2315](2315-doctor-passed-a-peer-that-could-not-start.md) `doctor` passed a peer that could not start
+- [2316](2316-a-wrong-certificate-was-ignored.md) Another player's certificate in the folder was ignored
+- [2317](2317-an-old-ticket-undid-the-lasting-contacts.md) An old ticket undid the sealed lasting contacts
+- [2318](2318-a-ticket-hid-the-way-back.md) A guest with its usual ticket ignored `way-back`
+- [2319](2319-refusals-passed-for-silence.md) A roll call took refusals for silence
+- [2320](2320-a-repair-went-back-to-retired-contacts.md) A daemon that repaired itself went back to retired lasting contacts
+- [2321](2321-a-repair-by-root.md) A repair by root locked the service out
+- [2322](2322-a-snapshot-with-no-log.md) A snapshot that a repair had left with no log was never handed out
+- [2323](2323-an-interrupted-repair-was-called-damage.md) `log verify` called an interrupted repair damage
+- [2324](2324-an-abandoned-call-ended-a-desync.md) A call for a snapshot that nobody waited for ended a desync
+- [2325](2325-a-record-that-does-not-decode.md) A record that did not decode had sound history set aside
+- [2326](2326-a-roll-call-that-dialled-nobody.md) A roll call never dialled a survivor
+
+### The ledger, trust and councils
+
+- [2400](2400-one-guest-seals-a-made-up-state.md) One guest had a made-up state sealed
+- [2401](2401-a-leaver-that-signs-no-handover.md) A lone seat left without signing a handover
+- [2402](2402-an-objection-with-no-rival-proof.md) One former seat overruled an honest objection
+- [2403](2403-a-lone-lasting-contact-taken-for-the-host.md) A lone lasting contact was taken for the host
+- [2404](2404-a-tickets-checkpoint-that-nobody-checks.md) A ticket's checkpoint was never checked with the lasting contacts
+- [2405](2405-a-ban-that-is-older-than-the-certificate.md) A confirmed ban did nothing
+- [2406](2406-one-clock-moves-the-date.md) One wrong clock moved the date by a year
+- [2407](2407-a-grace-that-ends-early.md) The day of grace ended early, or never began
+- [2408](2408-a-ledger-that-cannot-be-read-back.md) A certified world with a topic could not read its checkpoints
+- [2409](2409-expiry-by-a-replayed-date.md) A newcomer expired by a date that had been taken back
+- [2410](2410-a-ban-in-hurried-rounds.md) A ban in hurried rounds could cut a seat off that was still needed
+- [2411](2411-the-last-voter-expires.md) The world held when all voters expired together
+- [2412](2412-a-host-that-never-renews.md) A host did not renew its own certificate
+- [2413](2413-a-next-council-that-cannot-vote.md) Leaves, bans and settings handed the world to councils that could not vote
+- [2414](2414-a-newcomer-that-raises-the-quorum.md) A newcomer with no seat raises the quorum
+- [2415](2415-a-newcomer-that-stops-the-clock.md) A newcomer that heard nothing stopped the founder's clock
+- [2416](2416-late-events-across-a-stop.md) A stop lost the count of late events
+- [2417](2417-a-sleeper-that-asks-nobody.md) A member whose timer stood still in its sleep asked no lasting contact
+- [2418](2418-no-shortcut-past-lasting-contacts.md) Lasting contacts have their minute, however they went
+- [2419](2419-a-checkpoint-that-overflows.md) A false checkpoint could overflow, and lift a bound on memory
+- [2420](2420-clients-certificates-and-the-date.md) A client's certificate never moved the date
+- [2421](2421-knocks-after-a-start-in-an-outage.md) A world held long after its network was back
+- [2422](2422-a-round-that-only-one-side-had-open.md) After a cut, a round that only one side had open delayed the world
+- [2423](2423-handshakes-that-fill-a-slow-relay.md) Twenty friends behind a slow relay stalled at their start
+
+### The API, migration and keys
+
+- [2500](2500-a-closed-output-counted-as-success.md) A closed output counted as success
+- [2501](2501-a-commit-that-tail-never-repeated.md) A commit that `tail` never repeated
+- [2502](2502-a-new-cursor-called-moved.md) A new cursor was called moved
+- [2503](2503-a-late-commit-revived-a-cursor.md) A late commit revived a deleted cursor
+- [2504](2504-a-topic-that-was-changed.md) A topic that was not UTF-8 was changed
+- [2505](2505-readers-that-waited-with-their-buffers.md) Readers that waited with their buffers
+- [2506](2506-pongs-that-nobody-read.md) Pongs that nobody read
+- [2507](2507-showdowns-whose-callers-had-gone.md) Showdowns whose callers had gone
+- [2508](2508-a-farewell-for-each-socket.md) Each WebSocket left a waiter behind
+- [2509](2509-streams-cut-off-by-a-second-signal.md) A second signal cut the streams off
+- [2510](2510-two-places-after-a-migration.md) Two places for the last position of a migration
+- [2511](2511-players-that-never-left.md) Players that never left a migrated world
+- [2512](2512-an-old-key-looked-up-as-never.md) A key of the old world was looked up as `never`
+- [2513](2513-a-migration-of-a-given-up-history.md) A migration revived a given-up history
+- [2514](2514-a-last-segment-that-was-dropped.md) A migration dropped a damaged last segment
+- [2515](2515-a-migration-revived-a-cursor.md) A migration revived a given-up cursor
+- [2516](2516-a-guest-as-the-founder.md) A guest's folder made a world that could not seal
+- [2517](2517-a-draft-left-by-ctrl-c.md) Ctrl-C left the draft of a migration
+- [2518](2518-keys-before-the-given-checkpoint.md) A peer that lost its log did not look for its keys
+- [2519](2519-a-full-table-refused-numbered-keys.md) A full table refused numbered keys
+- [2520](2520-a-refusal-after-a-repair.md) A key is refused after a repair, and a second recovery delivers it
