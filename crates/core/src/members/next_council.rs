@@ -15,11 +15,14 @@ pub(crate) fn lags(ledger: &Ledger, link: &Link) -> bool {
     ledger.head.since(link.heartbeat.head) > QUIET_BATCH + WINDOW / 4
 }
 
-/// Whether a peer is heard, keeps up, and says that it has its vote key and a log that syncs.
+/// Whether a peer is heard, and says that it is past its fence and has its vote key.
+pub(crate) fn is_willing(net: &Net, link: &Link) -> bool {
+    link.silence(net.now) < net.duration(timeouts::HEAR_EVERYONE) && link.heartbeat.flags.serving
+}
+
+/// Whether it also keeps up. One whose disk has stalled names only the rounds that it has synced.
 pub(crate) fn is_able(net: &Net, ledger: &Ledger, link: &Link) -> bool {
-    link.silence(net.now) < net.duration(timeouts::HEAR_EVERYONE)
-        && link.heartbeat.flags.serving
-        && !lags(ledger, link)
+    is_willing(net, link) && !lags(ledger, link)
 }
 
 /// The members that have a seat to give up, and say that they are leaving.

@@ -130,6 +130,20 @@ fn leavers_count_the_seats_of_a_drawn_council_and_not_all_voters() {
 }
 
 #[test]
+fn a_friend_whose_disk_has_stalled_plays_on_afterwards_if_all_others_have_quit() {
+    let mut village = Village::of(3);
+    disable(&mut village, 2, Fault::StalledDisk);
+    assert!(plays(&mut village, HOST, 4));
+    (0..2).for_each(|index| village.with(index, Peer::leave));
+    // They wait for it to sync their last rounds, until their drivers give up.
+    village.run(20.0);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.houses[2].is_frozen = false;
+    village.run(15.0);
+    assert!(village.accepts(2, "alone"), "{}", village.reason(2));
+}
+
+#[test]
 fn leavers_do_not_hand_over_to_a_seat_that_has_lost_its_vote_key() {
     for step in 0..24 {
         let mut village = Village::of(3);
