@@ -603,7 +603,7 @@ paths:
           description: Nobody who plays on needs it any longer.
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
-        "409": { description: "`holding`: it has not handed over its seat in 100 rounds and 10 s, or was resumed.", content: *error }
+        "409": { description: "`holding`: it has not handed over its seat in 200 rounds and 20 s, or was resumed.", content: *error }
 
   /v1/resume:
     post:

@@ -9,8 +9,8 @@ use crate::driver::Order;
 use crate::{Coded, ErrorCode, Node, Pending, Stopped};
 
 /// A handover gets this many rounds, and at least this long, as a leave does.
-const PATIENCE_ROUNDS: u32 = 100;
-const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_ROUNDS: u32 = 200;
+const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Why a peer that was to be suspended has not handed over its seat.
 #[derive(Clone, Debug, thiserror::Error)]
