@@ -23,5 +23,4 @@ Among up to 48 voters, everyone accuses a seat whose head stands still as if it 
 **Attacks.** An independent model that tested this on real daemons found that two friends who quit together evicted a third whose disk had stalled, and kept their seats. The third then held for good. If nobody who stays keeps up, leavers now hand over to those who are heard and have their keys.
 The test is `a_friend_whose_disk_has_stalled_plays_on…`.
 
-A suspension waits 20 s, as a leave does: evicting a seat whose disk has stalled takes 14 s, and at 10 s it gave up
-(`finds/t9/steps.py 3 1 stall 30 suspend 1 6`).
+A suspension waits 20 s, as a leave does: evicting a seat whose disk has stalled takes 14 s, and at 10 s it gave up.
