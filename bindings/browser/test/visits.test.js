@@ -130,11 +130,13 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     const [{ printed, gateway }, page] = [await daemon("host"), await chromium.tab()];
     const mayDial = await page.evaluate(async ([link, url]) => {
       const { byWebTransport, mayDial } = await import("/webtransport.js");
-      for (let count = 0; count < 4; count++) await new Promise((resolve) => byWebTransport(url, [Array(32).fill(0)], resolve));
+      const fail = () => new Promise((resolve) => byWebTransport(url, [Array(32).fill(0)], resolve));
+      for (let count = 0; count < 4; count++) await fail();
       await new Promise((resolve) => setTimeout(resolve, 1600));
       (await m.Client.join(link, { transports: "encrypted", timeoutMs: 60_000 })).close();
+      await fail();
       const now = performance.now();
-      performance.now = () => now + 20_000;
+      performance.now = () => now + 20_001;
       return mayDial(url);
     }, [printed.link, `https://${gateway}/with-other-certificates`]);
     assert.equal(mayDial, true);
