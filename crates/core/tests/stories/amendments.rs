@@ -132,19 +132,28 @@ fn an_open_world_comes_to_need_certificates_and_its_members_have_a_day_to_get_th
 fn a_member_that_has_no_certificate_after_that_day_is_dismissed() {
     let mut village = Village::founded((LedgerVersion::NEWEST, Line::Weak), 4, 0, |it| {
         it.world.round_ms = 10_000;
-        (0..3).for_each(|index| certify(it, index, 1000, 3 * CERTIFICATE_GRACE));
+        certify(it, 0, 1000, 3 * CERTIFICATE_GRACE);
     });
     village.run(600.0);
     let change = OwnerCommand::Amend(signed(&mut village, OWNER, |it| it.certified = true));
     enact(&mut village, 0, &change).unwrap();
-    village.run(CERTIFICATE_GRACE.as_secs_f64() - 60.0);
+    for index in 1..4 {
+        village.run(3600.0);
+        if index < 3 {
+            certify(&mut village, index, 1000, 3 * CERTIFICATE_GRACE);
+        }
+        village.kill(index);
+        village.start(index, 0);
+    }
+    village.run(CERTIFICATE_GRACE.as_secs_f64() - 3.0 * 3600.0 - 60.0);
     assert_eq!(members(&mut village, 0), 4);
     village.run(1600.0);
     assert_eq!(members(&mut village, 0), 3);
     let gate = village.with(1, |peer, _| peer.gate());
     assert_eq!(gate.allows_link(identity(3).id(), None), Err(Barred::Uncertified));
-    (0..3).for_each(|it| _ = village.publish(it, "certified").unwrap());
+    let tickets = [0, 1, 2].map(|it| village.publish(it, "certified").unwrap());
     village.run(60.0);
+    assert!((0..3).all(|it| village.houses[it].answers[&tickets[it]].is_some()));
     assert_eq!(village.story(0), ["certified"; 3]);
 }
 
