@@ -708,3 +708,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2518](2518-keys-before-the-given-checkpoint.md) A peer that lost its log did not look for its keys
 - [2519](2519-a-full-table-refused-numbered-keys.md) A full table refused numbered keys
 - [2520](2520-a-refusal-after-a-repair.md) A key is refused after a repair, and a second recovery delivers it
+- [2521](2521-calls-that-hung-among-starved-hubs.md) Calls hung among starved hubs

@@ -203,6 +203,7 @@ impl Publishing {
             || block.proof.as_ref().is_some_and(|it| it.statement.attempt > 0)
             || self.publisher.longest_wait(net.now) < net.duration(timeouts::RETRY_HUBS)
             || net.is_sluggish()
+            || spread.gossip().ingress.has_slow_hubs
             || spread.flood_guard().has_just_begun(replica.ledger())
             || spread.gossip().ingress.needs_trees;
         if outcome == Outcome::LeftOut
