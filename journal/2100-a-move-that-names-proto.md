@@ -29,7 +29,7 @@ Putting the object back also cured a fault that nobody had reported: a rule that
 
 The look at the built-in objects takes 9 µs of each rule. Python's moves were measured while `play` still held signals, which it no longer does.
 
-**What a second tester found.** A move could write to the prototype of borrowed arrays, or delete an accessor of `Object.prototype`. A sealed constant, or one that was put in an existing slot of a new array, stayed changed. The watch on the game's class failed a rule that built a static table, but only where the screen had not built it first. Each is mended and tested.
+**What an independent model that tested the fix found.** A move could write to the prototype of borrowed arrays, or delete an accessor of `Object.prototype`. A sealed constant, or one that was put in an existing slot of a new array, stayed changed. The watch on the game's class failed a rule that built a static table, but only where the screen had not built it first. Each is mended and tested.
 Each slot of a borrowed array is now an accessor, so storing an array costs about 2.6 µs an item: 26 ms for 10,000. The symbol still shows in `util.isDeepStrictEqual`, which has an expected failure.
 
 **The test.** "any name is an ordinary key…", "a move that writes to a built-in object…" and the property test, in `bindings/node/test/state.test.ts`.

@@ -1,6 +1,6 @@
 # Some eased fault tests, run at their old sizes
 
-Several fault tests were made smaller when their bugs seemed cured. A model ran some at their old sizes, in the simulator, at `4d756a6e`. **None has been restored in the check yet,** since the core was still changing.
+Several fault tests were made smaller when their bugs seemed cured. A model ran some at their old sizes, in the simulator, at a build with ledger version 2. **None has been restored in the check yet,** since the core was still changing.
 
 | Test | At its old size | Processor time |
 |---|---|---|

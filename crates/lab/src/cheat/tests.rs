@@ -113,7 +113,7 @@ fn no_flood_keeps_honest_publishers_from_their_share() {
     });
 }
 
-/// About one seed in six shows it.
+/// Of the seeds 1 to 80, only 51 shows it, so the last are tried first.
 #[test]
 #[should_panic(expected = "honest events are slow")]
 fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
@@ -125,7 +125,7 @@ fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
         assert_eq!((figures.violations, figures.misses), (0, 0));
         assert!(figures.latency_ms.p99 <= 3000, "honest events are slow on seed {seed}");
     };
-    for first in (1..=48).step_by(8) {
+    for first in (0..7).rev().map(|eights| 8 * eights + 1) {
         rayon::scope(|all| (first..first + 8).for_each(|seed| all.spawn(move |_| test(seed))));
     }
 }
