@@ -66,6 +66,13 @@ fn fetch(village: &mut Village, index: usize, at_least: u64) -> Option<Snapshot>
     village.houses[index].fetched.pop().expect("it is answered")
 }
 
+/// A world whose voters are declared once to run no game: no restart repeats that.
+fn declared_once(voters: usize, guests: usize) -> Village {
+    let mut village = with_voters(voters, guests);
+    (0..voters).for_each(|index| assert_eq!(fetch(&mut village, index, u64::MAX), None));
+    village
+}
+
 #[test]
 fn every_game_that_is_not_ahead_is_told_of_a_split_and_none_is_given_the_others_state() {
     for (voters, games, expected) in [
@@ -113,7 +120,7 @@ fn a_split_is_told_although_games_snapshot_faster_than_they_are_compared() {
 #[test]
 fn a_split_ends_when_one_side_leaves_or_all_agree_again() {
     for (voters, side_leaves) in [(5, true), (5, false), (1, true), (1, false)] {
-        let mut village = declaring(0..1, with_voters(voters, 5 - voters));
+        let mut village = declaring(0..usize::from(voters == 1), with_voters(voters, 5 - voters));
         play(&mut village, 1, "-aabb");
         village.run(25.0);
         assert_eq!(told(&mut village, 0..5), ".!!!!");
@@ -133,13 +140,14 @@ fn a_split_ends_when_one_side_leaves_or_all_agree_again() {
 
 #[test]
 fn a_split_ends_with_its_rival_even_where_nothing_can_be_sealed() {
-    let mut village = with_servers(1, 4);
-    play(&mut village, 1, "-a--b");
-    village.run(25.0);
-    assert_eq!(told(&mut village, 0..5), ".!..!");
-    village.with(4, Peer::leave);
-    village.run(40.0);
-    assert_eq!((told(&mut village, 0..4), sealed(&mut village)), ("....".into(), None));
+    for mut village in [with_voters(1, 4), with_servers(1, 4)] {
+        play(&mut village, 1, "-a--b");
+        village.run(25.0);
+        assert_eq!(told(&mut village, 0..5), ".!..!");
+        village.with(4, Peer::leave);
+        village.run(40.0);
+        assert_eq!((told(&mut village, 0..4), sealed(&mut village)), ("....".into(), None));
+    }
 }
 
 #[test]
@@ -305,7 +313,7 @@ fn one_lying_seat_and_a_guest_do_not_pass_running_games_off_as_waiting() {
 
 #[test]
 fn no_guest_overrules_a_seats_game_however_long_that_takes_no_snapshot() {
-    let mut village = with_voters(1, 1);
+    let mut village = declared_once(1, 1);
     play(&mut village, 1, "a");
     village.run(5.0);
     play(&mut village, 2, "");
@@ -335,7 +343,7 @@ fn restart_host(village: &mut Village, after_a_checkpoint: bool) {
 #[test]
 fn a_seat_that_restarts_remembers_that_a_game_has_asked_it_for_a_snapshot() {
     for after_a_checkpoint in [false, true] {
-        let mut village = with_voters(1, 1);
+        let mut village = declared_once(1, 1);
         assert_eq!(fetch(&mut village, 0, 0), None);
         play(&mut village, 1, "-b");
         restart_host(&mut village, after_a_checkpoint);
