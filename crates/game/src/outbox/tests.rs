@@ -220,7 +220,10 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
     let mut tab = Tab::open(None, 1, None);
     let (mut whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
     (1..=5).for_each(|it| tab.play(it));
-    tab.game.player.outbox.moves.iter().for_each(|it| Entry::made(it).write(&mut whole));
+    let ends = Vec::from_iter(tab.game.player.outbox.moves.iter().map(|it| {
+        Entry::made(it).write(&mut whole);
+        whole.len()
+    }));
     let numbers = |bytes: &[u8]| {
         Vec::from_iter(Outbox::read(Some(bytes), 9).unwrap().0.moves.iter().map(|it| {
             assert_eq!(it.number, u64::from(value(&it.body.json())));
@@ -231,8 +234,25 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
         let mut damaged = whole.clone();
         damaged[index] ^= 0x10;
         assert!(numbers(&damaged).len() >= 4);
-        assert!([1, 2, 3, 4].starts_with(&numbers(&whole[..index])));
+        let kept = &[1, 2, 3, 4][..ends.partition_point(|&end| end <= index)];
+        assert_eq!(numbers(&whole[..index]), kept, "cut at {index}");
+        #[cfg(feature = "member")]
+        assert_a_new_move_follows(&whole[..index], kept);
     }
+}
+
+/// A file of these bytes takes a move, and then holds the `kept` numbers and a higher one.
+#[cfg(feature = "member")]
+fn assert_a_new_move_follows(bytes: &[u8], kept: &[u64]) {
+    let (folder, id) = (tempfile::tempdir().unwrap(), PeerId([1; 32]));
+    std::fs::write(folder.path().join(format!("outbox-{}", &id.to_string()[..16])), bytes).unwrap();
+    let open = || Outbox::open(folder.path(), id, None).unwrap();
+    let mut outbox = open();
+    outbox.push(Body::Move("6".into())).unwrap();
+    let new = outbox.moves.back().unwrap().number;
+    drop(outbox);
+    assert!(kept.iter().all(|&it| it < new));
+    assert_eq!(Vec::from_iter(open().moves.iter().map(|it| it.number)), [kept, &[new]].concat());
 }
 
 #[test]
