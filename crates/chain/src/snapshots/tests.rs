@@ -3,6 +3,7 @@
 use super::*;
 use crate::change::Slot;
 use crate::roster::Roster;
+use crate::types::codec::pack;
 
 /// The state that the ledger keeps for snapshots, with the council that sits.
 struct Count {
@@ -29,13 +30,16 @@ impl Count {
         self.council = Council::new(&self.roster, [0; 32], members.map(Slot).collect(), liars, 0);
     }
 
-    /// Applies one round, in which these members report the same.
+    /// Applies one round, in which these members report the same. Ledger version 1 must reach the same state.
     fn report(&mut self, members: impl IntoIterator<Item = u32>, report: Option<Offer>) {
         for member in members {
             self.snapshots.report(self.roster.member(Slot(member)).unwrap().contact.id, report);
         }
         self.round = self.round + 1;
+        let mut older = self.snapshots.clone();
+        older.count(&self.council, self.round, Position(100), LedgerVersion::V1);
         self.snapshots.count(&self.council, self.round, Position(100), LedgerVersion::NEWEST);
+        assert!(pack(&older) == pack(&self.snapshots), "version 1 counts otherwise");
     }
 
     /// Lets two windows pass, and gives the letters of the hashes that are sealed.
