@@ -7,3 +7,5 @@
 **The fix.** The trap calls an inherited setter with the proxy. `Object.getOwnPropertyDescriptor` leaked raw objects too, and now gives proxies.
 
 **The test.** "a change through a setter is undone" in `bindings/node/test/state.test.ts`.
+
+**Still open.** `object.__setattr__` on a stored record is not undone: `test_known_issue_a_change_by_object_setattr_is_undone`.

@@ -11,3 +11,5 @@ In Node.js the state's proxy counts nested calls of the game's methods.
 **Still open.** Nothing sees a JavaScript function that is no method, or any call in C#. Their stacks' depths depend on the compiler's inlining, so only rewriting the game's code could count them. A copy that differs is told at the next sealed snapshot.
 
 **The test.** `test_a_rule_nests_as_deeply_in_one_program_as_in_another` in `bindings/python/tests/test_state.py`, and "a game's methods nest as deeply…" in `bindings/node/test/state.test.ts`. That file and `bindings/csharp/tests/States.cs` each have an expected failure for the rest.
+
+**Memory is open too.** A rule that allocates a size that a player sent ends every session: `test_known_issue_a_move_that_asks_for_too_much_memory_ends_no_session`.

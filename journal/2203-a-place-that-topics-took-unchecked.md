@@ -11,3 +11,5 @@
 **The test** is `a_client_of_a_topic_tells_a_true_place_from_a_false_one_in_any_round`, in `crates/client/tests/stories`.
 
 **The cost** is a checkpoint and the rounds after it, for such places alone. If no gateway retains those, the client gets a `lost` gap, as a member's reader does.
+
+**Still open.** After a restored backup a client serves a place that has no checksum, which a member refuses: `known_issue_a_client_serves_a_place_with_no_checksum_after_a_restored_backup`.

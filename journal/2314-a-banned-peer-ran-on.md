@@ -11,3 +11,5 @@
 **Cost.** A lying lasting contact can stop a peer that hears nobody else for 10 s.
 
 **Test.** `a_peer_that_is_started_after_its_ban_stops_and_says_why` and `roll_calls::a_peer_that_is_turned_away_says_so_and_neither_advises_nor_takes_a_recovery`.
+
+**Still open.** A ban in its own log keeps a player from starting even after a recovery has given that ban up: `known_issue_a_ban_that_a_recovery_gave_up_keeps_its_player_from_starting`.

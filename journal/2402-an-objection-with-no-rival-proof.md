@@ -18,3 +18,5 @@
 
 **Attacks.** An independent model that tested these fixes on real daemons found that an honest friend who was cut off, and only behind, kept a newcomer out for good. So did one that answered once and died. Such peers are overruled after 10 s again: they have contradicted nothing, and their marks have stood still for that long.
 The tests are `a_friend_that_is_cut_off…` and `nor_does_one_that_answers…`.
+
+**Still open.** A guest of the host's first ticket that was away past the retention needs two old friends once the host is gone: `known_issue_a_guest_of_the_hosts_first_ticket_comes_back_through_one_old_friend`.

@@ -709,3 +709,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2519](2519-a-full-table-refused-numbered-keys.md) A full table refused numbered keys
 - [2520](2520-a-refusal-after-a-repair.md) A key is refused after a repair, and a second recovery delivers it
 - [2521](2521-calls-that-hung-among-starved-hubs.md) Calls hung among starved hubs
+- [2522](2522-a-declaration-that-outlasts-a-games-start.md) Guests keep their say after a game starts at a declared seat
+- [2523](2523-two-bans-of-the-last-two-voters.md) A refused ban of one of the last two voters takes effect
+- [2524](2524-a-ban-that-other-logins-outdate.md) Other players' logins have a right ban refused
+- [2525](2525-a-recovery-that-needs-a-named-voter.md) A world that names its voters needs one's identity to recover

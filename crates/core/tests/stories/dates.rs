@@ -155,6 +155,24 @@ fn nor_is_a_ban_sealed_whose_player_becomes_the_only_voter_while_it_waits() {
 }
 
 #[test]
+#[should_panic(expected = "a refused ban is sealed")]
+fn known_issue_one_of_two_bans_of_the_last_two_voters_is_refused_and_sealed() {
+    let mut village = open_world(0);
+    village.with(2, Peer::leave);
+    village.run(20.0);
+    let commands = [1, 0].map(|player| ban(&village, player, TODAY_S));
+    for (index, command) in commands.iter().enumerate() {
+        enact(&mut village, index, command).unwrap();
+    }
+    village.run(40.0);
+    for (index, command) in commands.iter().enumerate() {
+        let is_both =
+            |peer: &mut Peer, _| peer.check_effect(command).is_err() && peer.has_enacted(command);
+        assert!(!village.with(index, is_both), "a refused ban is sealed");
+    }
+}
+
+#[test]
 fn the_last_of_voters_that_expire_together_keeps_its_links_and_can_start_again() {
     let mut village = Village::with_settings(4, |it| {
         it.world.certified = true;

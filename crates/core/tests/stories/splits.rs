@@ -301,6 +301,17 @@ fn insist(village: &mut Village, liars: Range<usize>, position: u64) {
 }
 
 #[test]
+#[should_panic(expected = "guests have sealed a state")]
+fn known_issue_guests_keep_their_say_until_a_game_at_a_declared_seat_stores_a_snapshot() {
+    let mut village = declared_once(2, 4);
+    assert_eq!(fetch(&mut village, 0, 0), None);
+    play(&mut village, 11, "");
+    village.run(70.0);
+    insist(&mut village, 3..6, 11);
+    assert_eq!(sealed(&mut village), None, "guests have sealed a state");
+}
+
+#[test]
 fn one_lying_seat_and_a_guest_do_not_pass_running_games_off_as_waiting() {
     let mut village = with_voters(10, 1);
     play(&mut village, 10, "aaaaaaaaa");
