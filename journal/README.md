@@ -713,3 +713,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2523](2523-two-bans-of-the-last-two-voters.md) A refused ban of one of the last two voters takes effect
 - [2524](2524-a-ban-that-other-logins-outdate.md) Other players' logins have a right ban refused
 - [2525](2525-a-recovery-that-needs-a-named-voter.md) A world that names its voters needs one's identity to recover
+- [2526](2526-roots-of-another-founding.md) `roots` took a ticket of another founding
+- [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short

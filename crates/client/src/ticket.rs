@@ -14,7 +14,7 @@ use crate::Address;
 pub const PREFIX: &str = "murm1";
 pub const CHECKSUM_BYTES: usize = 4;
 /// It bounds the work of finding the end of a ticket in a long text.
-const MOST_WORDS_AFTER: usize = 100;
+const MOST_LETTERS: usize = 1 << 16;
 
 /// Why some text is no ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,10 +99,11 @@ pub(crate) fn from_text(prefix: &str, text: &str) -> Result<Vec<u8>, TicketError
         word_ends.push(plain.len());
     }
     let start = plain.find(prefix).ok_or(TicketError::OtherFormat)? + prefix.len();
-    let checked = word_ends.into_iter().rev().take(MOST_WORDS_AFTER + 1).find_map(|end| {
-        let bytes = BASE32.decode(plain.get(start..end)?.as_bytes()).ok()?;
-        let (body, sum) = bytes.split_last_chunk()?;
-        (checksum(body) == *sum).then(|| body.to_vec())
-    });
+    let checked =
+        word_ends.into_iter().take_while(|&end| end <= start + MOST_LETTERS).find_map(|end| {
+            let bytes = BASE32.decode(plain.get(start..end)?.as_bytes()).ok()?;
+            let (body, sum) = bytes.split_last_chunk()?;
+            (checksum(body) == *sum).then(|| body.to_vec())
+        });
     checked.ok_or(TicketError::Damaged)
 }

@@ -38,17 +38,19 @@ impl Args {
             mark: None,
             expired: false,
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
-            lasting_contacts: file.map(|file| file.lasting_contacts),
+            lasting_contacts: file.as_ref().map(|file| file.lasting_contacts.clone()),
         };
         let client = self.peer.client()?;
-        if let Some(ticket) = &self.ticket {
+        if let Some(given) = self.ticket.as_ref().map(|it| &it.world).or(file.as_ref()) {
             let own: Ticket = client.ticket().await?.parse()?;
             anyhow::ensure!(
-                own.world.world.id() == ticket.world.world.id(),
-                "the ticket is for another world; ask for one from this peer's world"
+                own.world.agrees_with(given),
+                "that is for another world, or another founding of it; ask for one from this peer's world"
             );
-            roots = ticket.roots();
-            roots.lasting_contacts.take_if(|_| ticket.has_older_list_than(&own.world));
+            if let Some(ticket) = &self.ticket {
+                roots = ticket.roots();
+                roots.lasting_contacts.take_if(|_| ticket.has_older_list_than(&own.world));
+            }
         }
         client.set_roots(&roots).await?;
         let text = "The peer has taken them. `murmuration status` says how it gets on.";

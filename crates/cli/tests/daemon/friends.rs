@@ -49,6 +49,28 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     eventually("the stream says why", || lines.next().filter(|it| it["cause"] == "outnumbered"));
 }
 
+#[test]
+fn roots_refuses_the_ticket_and_the_file_of_another_founding() {
+    let [ours, theirs] = [World::new(), World::new()];
+    fs::copy(ours.path("world"), theirs.path("world")).unwrap();
+    let _founders = [ours.found("host"), theirs.found("host")];
+    let (ticket, file) = (theirs.succeeds("status --ticket --data host"), theirs.path("world"));
+    for given in [format!("--ticket {ticket}"), format!("--lasting-contacts-of {}", file.display())]
+    {
+        ours.fails(&format!("roots --data host {given}"), "for another world");
+    }
+    ours.succeeds("roots --data host --lasting-contacts-of world");
+}
+
+#[test]
+fn a_ticket_may_have_a_long_letter_after_it() {
+    let world = World::new();
+    let _host = world.found("host");
+    let ticket = world.succeeds("status --ticket --data host");
+    let letter = ticket.clone() + &"Come and play with us. ".repeat(1000);
+    assert_eq!(letter.parse::<murmuration::Ticket>().unwrap().to_string(), ticket.trim());
+}
+
 /// That is how `roots --ticket` sends it. With no mark, the ticket would be of no use once its issuer has gone.
 #[test]
 fn the_roots_of_a_ticket_keep_its_mark_as_json() {

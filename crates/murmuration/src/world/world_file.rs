@@ -96,7 +96,7 @@ impl WorldFile {
     }
 
     /// Whether a peer of one file can be in the same world as a peer of the other.
-    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+    pub fn agrees_with(&self, other: &Self) -> bool {
         self == other && self.founding.zip(other.founding).is_none_or(|(own, other)| own == other)
     }
 
