@@ -715,3 +715,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2525](2525-a-recovery-that-needs-a-named-voter.md) A world that names its voters needs one's identity to recover
 - [2526](2526-roots-of-another-founding.md) `roots` took a ticket of another founding
 - [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short
+- [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s

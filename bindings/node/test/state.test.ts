@@ -180,6 +180,13 @@ test("known_issue: an object that the same rule has stored is unchanged for Node
   assert.throws(() => assert.deepEqual(JSON.parse(game.play(0, 0)).asked.told, [0]), assert.AssertionError);
 });
 
+test("known_issue: an inner part of a frozen constant is as it was for the next rule", () => {
+  const constant = "(globalThis.FROZEN_HERO ??= Object.freeze({ bag: [] }))";
+  const game = playing(`const hero = (this.d[a] = ${constant}); hero.bag.push(a)`);
+  assert.deepEqual([game.play("a", 0), game.play("b", 0)], ["", ""]);
+  assert.throws(() => assert.deepEqual(JSON.parse(game.save()).d.b.bag, ["b"]), assert.AssertionError);
+});
+
 test("a change through a setter is undone", () => {
   const game = playing("this.gold = a; if (b) throw new Illegal('no')", "set gold(it) { this.d.gold = it; }");
   game.play(90, false);

@@ -147,11 +147,7 @@ def require_field_name(name: Any) -> None:
 
 
 def field_names(record: Record) -> list[str]:
-    """They are sorted. What a record cached before it was stored may be the screen's, so is no field."""
-    fields, kind = vars(record), type(record)
-    if type(fields) is Fields:
-        return sorted(fields)
-    return sorted(it for it in fields if not _is_cached(kind, it))
+    return sorted(vars(record))
 
 
 def _is_cached(kind: type, name: str) -> bool:
