@@ -146,9 +146,11 @@ def only_if_broadcast(f):
     is_own = lambda it: it["tag"].startswith("showdown ") and any(
         f.ids[call["peer"], call["run"]] == it["broadcaster"] and call["t0"] < it["t"] for call in f["showdown"]
     )
+    moves = {(it["id"], it["tag"]) for it in f["move_tried"]}
     for event in (it for it in f["item"] if it["type"] == "event" and not is_own(it)):
-        # A session wraps its moves itself, and P63 judges those.
-        if event["tag"].startswith("envelope ") and any(it["id"] == event["broadcaster"] for it in f["session"]):
+        if "move" in event:
+            if (event["broadcaster"], event["move"]) not in moves:
+                yield f"{read_by(f, event)}: its broadcaster's game had not made the move {event['move']!r}"
             continue
         is_source = lambda call: (
             call["t0"] < event["t"]

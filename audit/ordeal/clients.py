@@ -53,7 +53,7 @@ class Clients:
         self.positions = defaultdict(set)  # Those that receipts have named, by tag.
         self.poll_s = 0.25
         self.gives_checksums = False  # Whether a reader's place has a third part.
-        self.needs_places = False  # A reader that gave no checksum was refused, so all give their opaque places.
+        self.refused = set()  # The bare places that got `checksum_needed`. Readers give those in their opaque form.
 
     def dice(self, *purpose):
         return random.Random(f"{self.world.seed} {purpose}")
@@ -289,7 +289,7 @@ class Clients:
 
     def opaque(self, place):
         """The opaque form of a place, if it is to be used. A third are in any case."""
-        is_due = self.needs_places or (place and place[0] % 3 == 0)
+        is_due = place and (place[:2] in self.refused or place[0] % 3 == 0)
         return getattr(place, "opaque", None) if is_due else None
 
     async def read(self, peer, reader, place, how="after"):
@@ -311,7 +311,8 @@ class Clients:
             "reading", t0=began, reading=reading, reader=reader, peer=peer.name, run=run,
             after=after, history=history, status=reply.status, error=reply.json.get("error"),
         )  # fmt: skip
-        self.needs_places |= reply.json.get("error") == "checksum_needed"
+        if reply.json.get("error") == "checksum_needed":
+            self.refused.add((after, history))
         if reply.json.get("error") == "given_up":
             gap = dict(type="gap", reason="given_up", stands=reply.json["stands"])
             yield self.write("item", reading=reading, **gap)
@@ -327,6 +328,7 @@ class Clients:
                         item["tag"] = f"showdown {item['id']}"
                     elif payload.startswith(b"\xfe\x01"):
                         item["tag"] = f"envelope {item['id']}"
+                        item["move"] = payload.partition(b'["add","')[2].partition(b'"]')[0].decode(errors="replace")
                     item["crc"] = zlib.crc32(payload)
                 row = self.write("item", reading=reading, **item)
                 if "history" in row or row.get("reason") == "given_up" or row["type"] == "desync":
@@ -389,7 +391,8 @@ class Clients:
 
         while await peer.up.wait():
             reply = await ask("GET")
-            if reply.status == 200 and self.needs_places and reply.json["position"] and "checksum" not in reply.json:
+            bare = reply.json.get("position"), reply.json.get("history") or 0
+            if reply.status == 200 and bare in self.refused and "checksum" not in reply.json:
                 await ask("DELETE")
             elif reply.status in (200, 404):
                 start = self.place({"position": 0, **reply.json, "history": reply.json.get("history") or 0})

@@ -135,6 +135,10 @@ def an_outcome_is_false(f: Facts, _: list[Row]) -> None:
     next(it for it in f["move_outcome"] if it["ok"] is False)["ok"] = True
 
 
+def a_move_is_made_up(f: Facts, _: list[Row]) -> None:
+    next(it for it in f["item"] if "move" in it)["move"] = "p50 0 1"
+
+
 def a_game_drifts(f: Facts, rows: list[Row]) -> None:
     rows.append(f["game_state"][0] | {"digest": -1})
 
@@ -144,4 +148,5 @@ promise(63, "a move has one turn, and a true outcome")(one_turn)
 promise(64, "every copy of a game has one state")(one_state)
 for spoil in (a_move_has_two_turns, a_move_is_lost, an_outcome_is_false):
     plant("P63")(spoil)
+plant("P3")(a_move_is_made_up)
 plant("P64")(a_game_drifts)

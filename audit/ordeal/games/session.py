@@ -33,13 +33,13 @@ def say(kind: str, **fields: object) -> None:
 world, data, listen, contacts, name = sys.argv[1:]
 peer = Peer(world, data, listen=listen, join=contacts.split(), no_port_mapping=True)
 game, count = Session(peer, Chain), 0
-say("session", id=peer.id)
 while True:
     if select.select([sys.stdin], [], [], 0.02)[0]:
         game.wait_until(lambda: game.is_ready and game.unsettled == 0)
         is_done = True
     else:
         is_done, count = False, count + 1
+        say("move_tried", tag=f"{name} {count}", id=peer.id)
         game.moves.add(f"{name} {count}")
         say("move_made", tag=f"{name} {count}")
     for news in game.update():
