@@ -12,4 +12,4 @@
 
 **Test.** `a_peer_that_is_started_after_its_ban_stops_and_says_why` and `roll_calls::a_peer_that_is_turned_away_says_so_and_neither_advises_nor_takes_a_recovery`.
 
-**Still open.** A ban in its own log keeps a player from starting even after a recovery has given that ban up: `known_issue_a_ban_that_a_recovery_gave_up_keeps_its_player_from_starting`.
+A ban in its own log also kept a player from starting after a recovery had given that ban up. [2850](2850-a-bar-in-a-peers-own-log.md) has the cure.

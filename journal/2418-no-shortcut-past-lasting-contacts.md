@@ -5,5 +5,6 @@
 **Fix.** The shortcut is deleted, with the tracking of departures in a descent and its test.
 
 **Test.** The third case of `a_ticket_works_while_one_peer_that_it_names_runs…` in [`old_tickets.rs`](../crates/core/tests/stories/old_tickets.rs) demanded the shortcut. It now demands that the holder has not skipped after 60 s, and has 10 s later. The other cases are unchanged.
+`lasting_contacts_that_once_left…` in [`objections.rs`](../crates/core/tests/stories/objections.rs) shows what the shortcut cost: with it, a newcomer follows a made-up history while the lasting contacts are out of reach for half a minute.
 
 **Cost.** The holder of an old ticket waits 60 s in place of 7, if the listed lasting contacts are gone for good.

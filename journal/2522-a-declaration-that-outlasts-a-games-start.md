@@ -4,8 +4,9 @@
 
 **How it shows.** Both voters were declared to run no game. A game then started at one and asked for a snapshot, but stored none. Three lying guests of four had their state sealed.
 
-**The likely cause,** from reading: the declaration leaves a report in the ledger, and nothing withdraws that until the game stores a snapshot.
+**Cause.** The declaration leaves a report in the ledger that the seat has no state, and only a stored snapshot replaced that. A seat that was started again without its declaration left the same report.
 
-**Still open.** No cure has been tried.
+**Fix.** A seat that is no longer declared takes its report back at once. With no snapshot to report, it names a position that no order reaches, which every ledger version counts for no hash.
 
-**Test.** `known_issue_guests_keep_their_say…` in [`splits.rs`](../crates/core/tests/stories/splits.rs).
+**Tests.** `guests_lose_their_say…` and `so_they_do_when_a_seat_is_started_again…` in [`splits.rs`](../crates/core/tests/stories/splits.rs).
+The second passed without the fix as it was first written: its seats had already repeated a hash that was sealed, and so no longer said that they waited.

@@ -6,6 +6,9 @@
 
 **Cause.** The refusal comes after the ban has been published and sealed.
 
-**Still open.** No cure has been tried. A sealed ban could be confirmed, with word that it waits for another voter.
+**Fix.** In ledger version 2, a ban of the last voter is void even if it is sealed, so the refusal is true.
+Confirming such a ban, with word that it waits for another voter, was not built: a confirmed ban would then not hold.
 
-**Test.** `known_issue_one_of_two_bans…` in [`dates.rs`](../crates/core/tests/stories/dates.rs).
+**Test.** `of_two_bans_of_the_last_two_voters…` in [`dates.rs`](../crates/core/tests/stories/dates.rs).
+
+**What is left.** A world in version 1 still has the fault. A refused ban that was published bears the owner's signature, so a modified peer could publish it again later.

@@ -77,6 +77,8 @@ pub struct Leeway {
     pub last_voter: Option<PeerId>,
     /// Those that keep their links, since they must vote until they are off the roster.
     pub voters: Vec<PeerId>,
+    /// Those of them whom the roster lists with no valid certificate, and who need show none.
+    pub barred: Vec<PeerId>,
     /// The wall clock of a peer that is behind. The date of an old round may have been taken back since.
     pub clock: Option<Date>,
 }
@@ -128,7 +130,7 @@ impl Gate {
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
         let verified = certificate.map_or(Err(Barred::Uncertified), |it| self.check(player, it));
-        let is_spared = self.leeway.voters.contains(&player)
+        let is_spared = self.leeway.barred.contains(&player)
             || self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
         if self.certified && !is_spared { verified.map(Some) } else { Ok(verified.ok()) }
     }
@@ -206,10 +208,15 @@ impl Gate {
         self.certified
     }
 
-    /// Whether the roster may list one who is barred. The last voter outlasts its ban, until there is another.
+    /// Whether the roster may list one who is barred. The last voter outlasts a ban of version 1, until there is another.
     #[doc(hidden)]
     pub fn may_bar_members(&self) -> bool {
         self.certified || (self.version >= LedgerVersion::V2 && !self.revoked.is_empty())
+    }
+
+    /// Whether a ban of the last voter is void even if it is sealed, as a peer's refusal of it says.
+    pub(crate) fn spares_last_voter(&self) -> bool {
+        self.version >= LedgerVersion::V2
     }
 
     /// In version 0, a world that needs no certificates takes no notice of them, or of revocations.

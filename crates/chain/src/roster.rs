@@ -426,7 +426,9 @@ impl Roster {
                 .for_each(|it| it.is_ready = it.vote_key.is_some()),
             Change::Renew(certificate) => self.certify(gate, author, certificate),
             Change::Revoke(revocation) => {
-                if gate.revoke(revocation, self.slots.contains_key(&revocation.player)) {
+                let slot = self.slots.get(&revocation.player);
+                let is_void = gate.spares_last_voter() && slot.is_some_and(|&it| self.is_last(it));
+                if !is_void && gate.revoke(revocation, slot.is_some()) {
                     self.dismiss_barred(gate, round);
                 }
             }

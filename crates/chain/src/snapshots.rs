@@ -23,6 +23,8 @@ pub const REPORTS_PER_ROUND: usize = 8;
 /// What a seat reports at which no game has shown itself, although one may run. Members without a seat then compare
 /// their games, and seal nothing. No order reaches its position, so it counts for no hash, and not as waiting.
 pub const NO_GAME_YET: Offer = Offer { position: Position(u64::MAX), bytes: 0, hash: [0; 32] };
+/// How a seat whose game has begun takes back an earlier report. It is out of reach too.
+pub const NO_SNAPSHOT_YET: Offer = Offer { hash: [1; 32], ..NO_GAME_YET };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshots {

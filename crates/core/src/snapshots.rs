@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::chain::block::Block;
 use crate::chain::change::Change;
 use crate::chain::ledger::Ledger;
-use crate::chain::snapshots::{NO_GAME_YET, report_rounds};
+use crate::chain::snapshots::report_rounds;
 use crate::context::Context;
 use crate::io::output::Output;
 use crate::net::Net;
@@ -232,14 +232,13 @@ impl Snapshots {
             // Its game is known to be wrong, so it only withdraws what it has reported.
             return last.copied().flatten().filter(|it| ledger.snapshots.is_new(it)).map(|_| None);
         }
-        let newest = self.held().max();
         let is_idle = self.missed > Some(game.newest()) && !game.is_split();
         let lacks_events = game.lacks_events() || is_idle;
         let report = match self.candidate(me, ledger) {
             Some(own) => Some(own),
             // Waiting lowers only the floor, which is no higher than what any other council needs.
             None if lacks_events && council.thresholds().liars == 0 => None,
-            None => Some(newest.filter(|_| matches!(last, Some(None | Some(NO_GAME_YET))))?),
+            None => Some(game.correction(*last?, lacks_events)?),
         };
         let leads = ledger.snapshots.leader.is_some_and(|(leader, _)| report == Some(leader));
         (!leads && last != Some(&report)).then_some(report)

@@ -43,8 +43,7 @@ fn a_repair_leaves_every_file_to_the_folders_owner() {
 }
 
 #[test]
-#[should_panic(expected = "the ban still bars it")]
-fn known_issue_a_ban_that_a_recovery_gave_up_keeps_its_player_from_starting() {
+fn a_ban_that_a_recovery_gave_up_does_not_keep_its_player_from_starting() {
     let world = World::with("--round-ms 20");
     let [a, _b] = return_past_a_recovery(&world, |b| {
         let mut player =

@@ -17,7 +17,7 @@ use crate::chain::change::Change;
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Item;
-use crate::chain::snapshots::{NO_GAME_YET, REPORTS_PER_ROUND, report_rounds};
+use crate::chain::snapshots::{NO_GAME_YET, NO_SNAPSHOT_YET, REPORTS_PER_ROUND, report_rounds};
 use crate::params::WINDOW;
 use crate::types::{Desync, LedgerVersion, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 
@@ -47,6 +47,15 @@ impl Game {
     /// Whether it waits for a state that it cannot compute.
     pub fn lacks_events(&self) -> bool {
         self.wanted > Some(self.newest()) && !self.is_split()
+    }
+
+    /// What replaces its seat's `last` report, if that still says that there is no state here, or repeats others' word.
+    pub fn correction(&self, last: Report, lacks_events: bool) -> Option<Offer> {
+        if let Some(&newest) = self.held.iter().max() {
+            return matches!(last, None | Some(NO_GAME_YET | NO_SNAPSHOT_YET)).then_some(newest);
+        }
+        let word = if self.wanted.is_some() { NO_SNAPSHOT_YET } else { NO_GAME_YET };
+        (!self.is_absent && !lacks_events).then_some(word)
     }
 
     /// Whether it is known to be wrong, or waits. Silence shows neither, since a game may run and have no snapshot due.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Rejected, Revocation};
+use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Phase, Rejected, Revocation};
 
 use crate::owner::{NEXT_YEAR_S, OWNER, certified, certify, enact, members, set_clock, standing};
 use crate::updates::pass_a_checkpoint;
@@ -155,8 +155,7 @@ fn nor_is_a_ban_sealed_whose_player_becomes_the_only_voter_while_it_waits() {
 }
 
 #[test]
-#[should_panic(expected = "a refused ban is sealed")]
-fn known_issue_one_of_two_bans_of_the_last_two_voters_is_refused_and_sealed() {
+fn of_two_bans_of_the_last_two_voters_the_refused_one_never_takes_effect() {
     let mut village = open_world(0);
     village.with(2, Peer::leave);
     village.run(20.0);
@@ -170,6 +169,28 @@ fn known_issue_one_of_two_bans_of_the_last_two_voters_is_refused_and_sealed() {
             |peer: &mut Peer, _| peer.check_effect(command).is_err() && peer.has_enacted(command);
         assert!(!village.with(index, is_both), "a refused ban is sealed");
     }
+    let is_refused =
+        |&it: &usize| village.with(it, |peer, _| peer.check_effect(&commands[1 - it]).is_err());
+    let last = (0..2).find(is_refused).unwrap();
+    let newcomer = village.add(last);
+    village.run(40.0);
+    assert!(village.accepts(last, "still here") && village.accepts(newcomer, "so am I"));
+    assert_eq!(members(&mut village, newcomer), 2);
+}
+
+#[test]
+#[should_panic(expected = "CertifiedLater")]
+fn known_issue_a_ban_that_was_signed_before_64_later_certificates_is_refused() {
+    let mut village = certified(&[DAY]);
+    let command = ban(&village, 99, TODAY_S + 1);
+    village.followers.extend(1..=64);
+    for index in 1..=64 {
+        certify(&mut village, index, TODAY_S + 1 + index as u64, DAY);
+        village.add(0);
+        village.run(3.0);
+        village.with(index, Peer::leave);
+    }
+    enact(&mut village, 0, &command).unwrap();
 }
 
 #[test]
@@ -240,4 +261,54 @@ fn a_newcomer_does_not_expire_by_a_date_that_it_replays_and_that_was_taken_back(
         assert_eq!(village.with(newcomer, standing), Ok(()));
     }
     assert!(village.accepts(newcomer, "here"));
+}
+
+#[test]
+fn a_member_that_a_wrong_date_expired_comes_back_once_that_is_taken_back() {
+    let mut village = certified(&[400 * DAY]);
+    certify(&mut village, 1, TODAY_S, DAY);
+    village.followers.insert(1);
+    village.add(0);
+    village.settle();
+    leap_a_year(&mut village);
+    assert_eq!((standing(&mut village, 1), members(&mut village, 0)), (Err(Barred::Expired), 1));
+    village.kill(1);
+    set_clock(&mut village, 0, TODAY_S);
+    require_certificates(&mut village, TODAY_S);
+    village.run(20.0);
+    village.start(1, 0);
+    village.run(20.0);
+    assert!(village.accepts(1, "back"), "{}", village.reason(1));
+}
+
+#[test]
+fn voters_keep_their_links_if_they_show_older_certificates_than_the_roster_has() {
+    for voters in [1, 3] {
+        let mut village = certified(&vec![400 * DAY; voters]);
+        leap_a_year(&mut village);
+        certify(&mut village, 0, TODAY_S, DAY);
+        let (old, gate) = (village.certificates[&0], village.with(0, |peer, _| peer.gate()));
+        assert_eq!(gate.allows_link(old.player, Some(old.validity)), Ok(()));
+        assert_eq!(gate.admits(old.player, Some(&old)).is_ok(), voters == 1);
+    }
+}
+
+/// Every clock reads next year as the owner signs something.
+fn leap_a_year(village: &mut Village) {
+    (0..village.houses.len()).for_each(|index| set_clock(village, index, NEXT_YEAR_S));
+    let command = ban(village, 99, NEXT_YEAR_S);
+    enact(village, 0, &command).unwrap();
+    village.run(40.0);
+}
+
+#[test]
+#[should_panic(expected = "the world holds")]
+fn known_issue_an_expiry_just_after_a_crash_stops_a_world_of_three() {
+    for crash_s in (40..60).step_by(2) {
+        let mut village = certified(&[DAY, DAY / 1440, DAY]);
+        village.run(f64::from(crash_s));
+        village.kill(2);
+        village.run(60.0);
+        assert!(village.phase(0) == Phase::Live, "the world holds");
+    }
 }

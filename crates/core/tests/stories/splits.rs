@@ -301,14 +301,27 @@ fn insist(village: &mut Village, liars: Range<usize>, position: u64) {
 }
 
 #[test]
-#[should_panic(expected = "guests have sealed a state")]
-fn known_issue_guests_keep_their_say_until_a_game_at_a_declared_seat_stores_a_snapshot() {
+fn guests_lose_their_say_when_a_game_starts_at_a_declared_seat() {
     let mut village = declared_once(2, 4);
     assert_eq!(fetch(&mut village, 0, 0), None);
     play(&mut village, 11, "");
     village.run(70.0);
     insist(&mut village, 3..6, 11);
     assert_eq!(sealed(&mut village), None, "guests have sealed a state");
+}
+
+#[test]
+fn so_they_do_when_a_seat_is_started_again_without_its_declaration() {
+    let mut village = with_servers(2, 4);
+    play(&mut village, 1, "--aa--");
+    village.run(30.0);
+    village.servers.remove(&0);
+    village.kill(0);
+    village.start(0, 1);
+    village.settle();
+    play(&mut village, 11, "");
+    insist(&mut village, 3..6, 11);
+    assert_eq!(sealed(&mut village), None);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
 use crate::log::{self, Log};
 use crate::seam::{Disk, Wrapper};
+use crate::world::owner::today;
 use crate::{Options, StartError, World, random};
 
 /// A locked and checked directory.
@@ -88,7 +89,8 @@ pub fn check_start(data_dir: &Path, world: Option<&World>) -> Result<(), StartEr
         found: false,
         never_ran: false,
     };
-    let peer = Peer::new(config, recovered, random(), Time(0)).map_err(StartError::Recover)?;
+    let mut peer = Peer::new(config, recovered, random(), Time(0)).map_err(StartError::Recover)?;
+    peer.set_date(today());
     let standing = peer.gate().admits(identity.id(), identity.certificate());
     standing.map_err(|why| StartError::Recover(why.into()))
 }

@@ -239,13 +239,38 @@ pub(crate) struct Standing {
     shunned_since: Option<Instant>,
     /// Set once its own history says so.
     pub barred: Option<Barred>,
+    /// When it started, if its log barred it then.
+    started_barred: Option<Instant>,
 }
 
 impl Standing {
-    pub fn new(gate: SharedGate, founding: SharedFounding, me: PeerId, options: &Options) -> Self {
-        let me = (me, options.certificate.map(|certificate| certificate.validity));
-        let believed = options.join.iter().map(|contact| contact.id()).collect();
-        Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
+    pub fn new(
+        (gate, founding): (SharedGate, SharedFounding),
+        (peer, me): (&Peer, PeerId),
+        options: &Options,
+    ) -> Self {
+        let validity = options.certificate.map(|certificate| certificate.validity);
+        let barred = peer.gate().standing(me, validity).err().filter(|_| !peer.is_needed());
+        let mut standing = Self {
+            gate,
+            founding,
+            me: (me, validity),
+            believed: options.join.iter().map(|contact| contact.id()).collect(),
+            has_warned: false,
+            shunned_since: None,
+            barred,
+            started_barred: barred.map(|_| Instant::now()),
+        };
+        standing.follow(peer);
+        standing
+    }
+
+    /// Whether it is barred, and has no reason to wait. One that starts so first listens for a while, unless it is
+    /// turned away: a recovery may have given its ban up, or the world may lack its last rounds.
+    pub fn must_leave(&self, peer: &Peer) -> bool {
+        let listens =
+            !self.has_warned && self.started_barred.is_some_and(|it| it.elapsed() < SHUNNED);
+        self.barred.is_some() && !listens && peer.given_up().is_none()
     }
 
     /// Passes the core's gate and founding on to the transport.
