@@ -194,6 +194,7 @@ impl Coded for StartError {
             Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
             Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
             Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
+            Self::BadPublicName(_) => ErrorCode::BadRequest,
             Self::Network(..) => ErrorCode::AddressUnavailable,
             Self::Thread(_) => ErrorCode::NoThreads,
         }

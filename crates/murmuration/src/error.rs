@@ -191,6 +191,11 @@ pub enum StartError {
     /// The log's records make no sense to the protocol.
     #[error(transparent)]
     Recover(RecoverError),
+    /// The public name is nothing that a ticket can carry.
+    #[error(
+        "the public name {0:?} is no host name; give one with no port, or advertise an address instead"
+    )]
+    BadPublicName(String),
     /// The socket could not be opened.
     #[error("cannot listen on {0}: {1}; use an address that this machine has")]
     Network(SocketAddr, io::Error),

@@ -390,3 +390,13 @@ fn a_guest_that_has_lost_its_log_comes_back_with_its_first_ticket_after_the_host
     let _taken = std::net::UdpSocket::bind(bob.local_addr());
     seated(join(&first, &dirs[1]));
 }
+
+#[test]
+fn a_public_name_that_would_spoil_the_tickets_is_refused() {
+    for name in ["localhost:7700", "::1", "https://localhost", ""] {
+        let [dir] = dirs();
+        let mut options = host(&dir).unwrap();
+        options.public_name = Some(name.into());
+        assert_eq!(start(Ok(options)).unwrap_err().code(), ErrorCode::BadRequest);
+    }
+}

@@ -8,11 +8,10 @@
 use crate::chain::ledger::Ledger;
 use crate::gossip::neighbours::{sample, sample_of_voters, votes};
 use crate::net::Net;
-use crate::net::link::LinkId;
 use crate::net::links::MAX_GUESTS;
 use crate::params::{FULL_MESH, QUIET_BATCH};
 use crate::timeouts;
-use crate::types::{Contact, PeerId, Time};
+use crate::types::{PeerId, Time};
 
 /// A tenth of liars are half of this many private neighbours once in a million draws.
 const PRIVATE_NEIGHBOURS: usize = 24;
@@ -26,13 +25,6 @@ const FAR_AHEAD_ROUNDS: u64 = QUIET_BATCH + 4;
 pub(crate) struct EclipseGuard {
     /// The seed of the private neighbours, and until when they are used.
     fallback: Option<(u64, Time)>,
-}
-
-/// Opens a link, or keeps it, until the review after next.
-fn keep(net: &mut Net, contact: Contact) -> LinkId {
-    let (id, until) = (net.open(contact.id), net.now + 2 * net.round);
-    (net[id].route, net[id].kept_until) = (Some(contact), net[id].kept_until.max(until));
-    id
 }
 
 impl EclipseGuard {
@@ -50,7 +42,7 @@ impl EclipseGuard {
         }
         let is_suspect = |id| ledger.roster.find(id).is_some_and(|(_, it)| it.suspected.is_some());
         for suspect in sample(ledger, me, seed).filter(|it| is_suspect(it.id)).take(MOST_SUSPECTS) {
-            keep(net, suspect);
+            net.keep(suspect);
         }
 
         let guests = || net.links().map(|(_, link)| link).filter(|link| !link.is_neighbour);
@@ -72,7 +64,7 @@ impl EclipseGuard {
             true => Vec::from_iter(sample_of_voters(ledger, me, seed).take(PRIVATE_NEIGHBOURS)),
             false => Vec::from_iter(sample(ledger, me, seed).take(PRIVATE_NEIGHBOURS)),
         };
-        let private = Vec::from_iter(private.into_iter().map(|contact| keep(net, contact)));
+        let private = Vec::from_iter(private.into_iter().map(|contact| net.keep(contact)));
         if 3 * private.iter().filter(|&&id| net[id].alive).count() > private.len() {
             // It keeps its links on the rings, in order to accuse the silent there.
             for id in std::mem::replace(&mut net.neighbours, private.clone()) {

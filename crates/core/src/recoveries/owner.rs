@@ -102,8 +102,7 @@ impl OwnerTasks {
     }
 
     /// What to publish again until it is sealed: commands, and the date.
-    pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
-        let net = &cx.net;
+    pub fn review(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Change> {
         let mut open = std::mem::take(&mut self.commands);
         open.retain(|(command, _)| match command {
             Change::Revoke(it) => !ledger.gate.has_revoked(it) && ledger.check_ban(it).is_ok(),
@@ -111,6 +110,12 @@ impl OwnerTasks {
             _ => false,
         });
         self.commands = open;
+        if !self.commands.is_empty() && ledger.roster.has_few_voters() {
+            // A follower has no link to some voters, and must hear whether they can vote.
+            let voters = ledger.roster.candidates().map(|(_, it)| it.contact);
+            voters.filter(|it| it.id != cx.me).for_each(|it| _ = cx.net.keep(it));
+        }
+        let net = &cx.net;
         let clock = self.today.filter(|&it| {
             ledger.gate.wants_clock(cx.me, it)
                 && ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some()
@@ -130,9 +135,8 @@ impl OwnerTasks {
 
     /// The commands that together leave a council that can vote, and those that have waited their longest.
     fn harmless(&self, Context { net, me, .. }: &Context, ledger: &Ledger) -> Vec<Change> {
-        // A follower has no link to some voters.
         let can_vote =
-            |peer| peer == *me || net.find(peer).is_none_or(|id| is_able(net, ledger, &net[id]));
+            |peer| peer == *me || net.find(peer).is_some_and(|id| is_able(net, ledger, &net[id]));
         let has_seat = |peer| ledger.roster.find(peer).is_some_and(|(_, it)| it.is_candidate());
         let mut taken = (Vec::new(), ledger.succession.settings());
         let is_harmless = |(command, since): &&(Change, Time)| {

@@ -1,7 +1,10 @@
 //! Bans and the world's date, where a clock is wrong or the world has stood still.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use murmuration_core::wire::Frame;
 use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Phase, Rejected, Revocation};
 
 use crate::owner::{NEXT_YEAR_S, OWNER, certified, certify, enact, members, set_clock, standing};
@@ -311,4 +314,25 @@ fn known_issue_an_expiry_just_after_a_crash_stops_a_world_of_three() {
         village.run(60.0);
         assert!(village.phase(0) == Phase::Live, "the world holds");
     }
+}
+
+#[test]
+fn a_ban_through_a_follower_waits_for_a_crashed_voter_to_which_it_had_no_link() {
+    let mut village = Village::with_settings(53, |it| it.followers.extend(3..53));
+    village.run(20.0);
+    let talkers = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = talkers.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        noted.lock().unwrap().extend(matches!(frame, Frame::Heartbeat(_)).then_some((from, to)));
+    }));
+    village.run(2.0);
+    let mut pairs = (0..3).flat_map(|voter| (3..53).map(move |follower| (voter, follower)));
+    let (crashed, follower) = pairs.find(|it| !talkers.lock().unwrap().contains(it)).unwrap();
+    village.cut_power(crashed);
+    village.run(1.5);
+    let command = ban(&village, (crashed + 1) % 3, TODAY_S);
+    enact(&mut village, follower, &command).unwrap();
+    village.run(35.0);
+    assert!(village.with(follower, |peer, _| peer.has_enacted(&command)));
+    assert_eq!(village.phase((crashed + 2) % 3), Phase::Live);
 }

@@ -285,7 +285,7 @@ fn nor_does_one_that_answers_a_returning_member_once_and_then_dies() {
 fn lasting_contacts_that_once_left_and_are_away_for_half_a_minute_are_waited_for() {
     let mut village = Village::of(4);
     village.run(10.0);
-    issue_ticket(&mut village, 0, 5);
+    issue_ticket(&mut village, 0, 6);
     (0..3).for_each(|index| village.with(index, Peer::leave));
     village.run(30.0);
     let alone = village.houses[3].disk.clone();
@@ -293,13 +293,13 @@ fn lasting_contacts_that_once_left_and_are_away_for_half_a_minute_are_waited_for
     village.run(30.0);
     assert!(village.accepts(0, "true"));
     go_on_alone(&mut village, 3, alone);
-    village.followers.insert(4);
-    let accomplice = village.add(3);
+    village.followers.extend([4, 5]);
+    assert_eq!([village.add(3), village.add(3)], [4, 5]);
     village.cut.clear();
-    village.cut.extend((0..3).flat_map(|it| (3..6).flat_map(move |far| [(it, far), (far, it)])));
+    village.cut.extend((0..3).flat_map(|it| (3..7).flat_map(move |far| [(it, far), (far, it)])));
     village.run(30.0);
 
-    (village.lasting_contacts, village.more_contacts) = (vec![0, 1, 2], vec![1, 2, 3, accomplice]);
+    (village.lasting_contacts, village.more_contacts) = (vec![0, 1, 2], vec![1, 2, 3, 4, 5]);
     let holder = village.add(0);
     village.run(30.0);
     assert_eq!(village.story(holder), [""; 0]);

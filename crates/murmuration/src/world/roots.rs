@@ -53,6 +53,12 @@ impl From<Contact> for NamedContact {
     }
 }
 
+/// A host name has a letter, so a mistyped IP address is none.
+pub(crate) fn is_host_name(text: &str) -> bool {
+    text.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+        && text.contains(char::is_alphabetic)
+}
+
 impl FromStr for NamedContact {
     type Err = ParseError;
 
@@ -60,10 +66,7 @@ impl FromStr for NamedContact {
         let named = || {
             let (id, place) = text.split_once('@')?;
             let (host, port) = place.split_once(':')?;
-            // A host name has a letter, so a mistyped IP address is refused here.
-            let is_name = host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
-                && host.contains(char::is_alphabetic);
-            let name = Some((is_name.then(|| host.to_owned())?, port.parse().ok()?));
+            let name = Some((is_host_name(host).then(|| host.to_owned())?, port.parse().ok()?));
             Some(Self { contact: Contact::unresolved(id.parse().ok()?), name })
         };
         text.parse::<Contact>().map(Self::from).or_else(|error| named().ok_or(error))
