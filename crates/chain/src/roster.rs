@@ -506,6 +506,15 @@ impl Roster {
         self.acquit(slot);
     }
 
+    /// Lists an applicant unchecked, in a copy that serves only to foresee a council.
+    pub(crate) fn suppose_joined(&mut self, application: &Application, round: Round) {
+        let key = application.vote_key.as_ref().map(|(key, _)| key.clone());
+        match self.slots.get(&application.contact.id) {
+            Some(&slot) => self.readmit(slot, round, None),
+            None => _ = self.admit(Member::new(application.contact, key, round + WINDOW, [0; 8])),
+        }
+    }
+
     /// Gives a member the address and the vote key in its application, and cancels any dismissal.
     pub fn reinstate(&mut self, application: &Application) {
         let Some(&slot) = self.slots.get(&application.contact.id) else { return };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Ledger;
+use crate::change::Application;
 use crate::council::Council;
 use crate::params::WINDOW;
 use crate::types::{CouncilSettings, PeerId, Round};
@@ -15,10 +16,15 @@ pub struct Foreseen {
 }
 
 impl Ledger {
-    /// The councils that the end of this term would fix, if these members were `going` and it had these `settings`.
-    pub fn councils_after(&self, going: &[PeerId], settings: CouncilSettings) -> Vec<Foreseen> {
+    /// The councils that the end of this term would fix, if these members were `coming` and `going`, and it had these `settings`.
+    pub fn councils_after(
+        &self,
+        (coming, going): (&[Application], &[PeerId]),
+        settings: CouncilSettings,
+    ) -> Vec<Foreseen> {
         let (mut roster, mut succession) = ((*self.roster).clone(), self.succession.clone());
         let end = Round((self.head.0 + 1).next_multiple_of(WINDOW));
+        coming.iter().for_each(|it| roster.suppose_joined(it, end));
         roster.dismiss_all(end, |_, member| going.contains(&member.contact.id));
         succession.amend(settings);
         succession.count(&roster, end, 0);

@@ -1,8 +1,9 @@
 //! Whether the council that a change would bring can vote.
 //!
-//! A silent seat still counts, so a leave, a ban or a change of the settings could hand a running world to a council
+//! A silent seat still counts, so a join, a leave, a ban or a change of the settings could hand a running world to a council
 //! with no quorum. Whoever is about to publish one asks here first, and has the unable evicted while the answer is no.
 
+use crate::chain::change::Application;
 use crate::chain::ledger::{Foreseen, Ledger};
 use crate::net::Net;
 use crate::net::link::Link;
@@ -38,9 +39,27 @@ pub(crate) fn has_quorum(
     (going, settings): (&[PeerId], CouncilSettings),
     can_vote: impl Fn(PeerId) -> bool,
 ) -> bool {
+    has_quorum_after(ledger, (&[], going), settings, can_vote)
+}
+
+/// Whether these applicants would take its quorum from a world of few voters. A council bears the liars among all
+/// voters, so they can raise the quorum before they have seats.
+pub(crate) fn would_stop(net: &Net, ledger: &Ledger, me: PeerId, coming: &[Application]) -> bool {
+    let can_vote = |it| it == me || net.find(it).is_some_and(|id| is_able(net, ledger, &net[id]));
+    let settings = ledger.succession.settings();
+    let goes_on = |coming| has_quorum_after(ledger, (coming, &[]), settings, can_vote);
+    ledger.roster.has_few_voters() && !goes_on(coming) && goes_on(&[])
+}
+
+fn has_quorum_after(
+    ledger: &Ledger,
+    change @ (_, going): (&[Application], &[PeerId]),
+    settings: CouncilSettings,
+    can_vote: impl Fn(PeerId) -> bool,
+) -> bool {
     let candidates = ledger.roster.candidates().map(|(_, it)| it.contact.id);
     let unable = candidates.filter(|&it| !going.contains(&it) && !can_vote(it)).count();
-    ledger.councils_after(going, settings).iter().all(|Foreseen { council, is_by_unknown_lot }| {
+    ledger.councils_after(change, settings).iter().all(|Foreseen { council, is_by_unknown_lot }| {
         let seats = council.slots().iter().filter_map(|&slot| ledger.roster.member(slot));
         let ready = seats.filter(|it| it.is_candidate()).map(|it| it.contact.id);
         let able = match is_by_unknown_lot {

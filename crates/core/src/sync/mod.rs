@@ -7,7 +7,7 @@
 //!   [`bootstrap`] finds peers to ask.
 //! - [`rule`] says what it believes. For a skip, [`witnesses`] asks for the word that [`trust`] counts, and
 //!   [`advisers`] chooses among the checkpoints that [`descents`] proves. [`vetting`] applies it to a replay.
-//!   [`audit`] has lasting contacts that were silent check the result later.
+//!   [`audit`] has lasting contacts that were silent check the result later. [`fellows`] keeps newcomers from waiting for each other.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed. [`comparison`] acts where it seals none.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
@@ -19,6 +19,7 @@ mod checkpoint;
 pub(crate) mod comparison;
 mod descents;
 mod download;
+mod fellows;
 pub(crate) mod fetch;
 mod quiet;
 mod rounds;

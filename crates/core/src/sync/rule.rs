@@ -51,6 +51,8 @@ pub(super) struct Rule<'a> {
     /// The lasting contacts, perhaps with the peer itself, that have said that they have nothing from after the
     /// owner's latest recovery. It is empty unless handovers lead from that recovery to the present.
     pub left_behind: &'a [PeerId],
+    /// The contacts that [only wait for the same peers](super::fellows) as this one.
+    pub fellows: &'a [PeerId],
     /// The peer has never been a member.
     pub is_new: bool,
 }

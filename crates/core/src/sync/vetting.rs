@@ -31,6 +31,7 @@ use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::fetch::Source;
 use crate::sync::rule::{Grounds, Rule};
+use crate::sync::trust::are_enough;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
     Cause, CheckpointId, Contact, Date, Hash, HistoryId, PeerId, Round, Scheme, Time,
@@ -127,6 +128,7 @@ struct Witness {
     id: PeerId,
     /// It is one of those of which a majority is enough.
     is_counted: bool,
+    is_fellow: bool,
     /// Since when it has been answering.
     since: Time,
     heard: Option<Time>,
@@ -153,6 +155,7 @@ impl Witness {
         Self {
             id,
             is_counted,
+            is_fellow: false,
             since,
             heard,
             answer,
@@ -301,7 +304,9 @@ impl Vetting {
     fn is_majority(&self, is_such: impl Fn(&Witness) -> bool) -> bool {
         let all = self.witnesses.iter().filter(|it| it.is_counted);
         let such = all.clone().filter(|it| is_such(it)).count();
-        such > 0 && 2 * such + usize::from(self.counts_itself && self.was_late) > all.count()
+        let is_excused = |it: &Witness| it.is_fellow && it.settled.is_none() && !it.denies;
+        are_enough(all.clone().map(|it| (is_such(it), is_excused(it))))
+            || (such > 0 && self.counts_itself && self.was_late && 2 * such == all.count())
     }
 
     /// Whether the first round that is held may be delivered.

@@ -225,6 +225,7 @@ impl Search {
         (way, descents): (&Bootstrap, &Descents),
     ) {
         self.widen(net.now, roots, own);
+        self.main.excuse(rule.fellows);
         if self.backoff.is_due(net.now) {
             self.asked_at = net.now;
             self.asked.clear();

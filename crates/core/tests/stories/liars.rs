@@ -9,7 +9,7 @@ const SIZE: usize = 12;
 const LIAR: usize = 0;
 
 /// The disk of a longer history that the liar has made up, with keys of its own for every seat.
-fn counterfeit_disk() -> Vec<Record> {
+pub fn counterfeit_disk() -> Vec<Record> {
     let mut forged = Village::with_settings(SIZE, |it| it.counterfeit = true);
     for _ in 0..100 {
         forged.publish(LIAR, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();

@@ -25,6 +25,7 @@ mod disks;
 mod drafts;
 mod evictions;
 mod excess;
+mod fellows;
 mod forgery;
 mod founding;
 mod gangs;

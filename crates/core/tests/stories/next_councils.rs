@@ -105,13 +105,8 @@ fn a_change_of_the_settings_waits_for_a_council_that_can_vote() {
     assert_goes_on(Step::BearMoreLiars);
 }
 
-/// A council must bear the liars among all voters, ready or not. It goes on in the worlds where that adds none.
 #[test]
-#[should_panic(
-    expected = "[(3, 25, Crash, false), (3, 25, StalledDisk, false), (3, 25, DeadDownlink, false), \
-                (9, 10, Crash, false), (9, 10, StalledDisk, false), (9, 10, DeadDownlink, false)]"
-)]
-fn known_issue_a_newcomer_with_no_seat_raises_the_quorum_before_the_dead_are_evicted() {
+fn a_join_waits_for_a_council_that_can_vote() {
     assert_goes_on(Step::Join);
 }
 

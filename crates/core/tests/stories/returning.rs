@@ -414,8 +414,7 @@ fn known_issue_a_newcomer_joins_while_two_of_three_lasting_contacts_are_silent()
 }
 
 #[test]
-#[should_panic(expected = "it needed a ticket: it needs the word of more than half")]
-fn known_issue_two_newcomers_join_that_each_name_the_founder_and_the_other() {
+fn two_newcomers_join_that_each_name_the_founder_and_the_other() {
     let mut village = Village::of(1);
     for other in [2, 1] {
         village.more_contacts = vec![other];

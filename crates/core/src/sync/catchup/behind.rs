@@ -8,6 +8,8 @@ use crate::net::Net;
 use crate::net::link::{Link, LinkId};
 use crate::params::{FULL_MESH, QUIET_BATCH, WINDOW};
 use crate::replica::Replica;
+use crate::sync::bootstrap::NAMED_PEERS;
+use crate::sync::fellows::Fellows;
 use crate::sync::trust::Roots;
 use crate::types::stats::quantile;
 use crate::types::{Contact, Date, PeerId, Round, Time};
@@ -168,6 +170,7 @@ impl Catchup {
             cx.net.send_message(from, None, Message::AddressHints(vec![self.bootstrap.me]));
         }
         self.skip.iter_mut().for_each(|skip| skip.on_heard(cx.net.now, from));
+        self.fellows.on_answer(&self.roots, from, &info.peers);
         self.bootstrap.on_info(&mut cx.net, &self.roots, from, info)
     }
 
@@ -181,15 +184,19 @@ impl Catchup {
         self.bootstrap.hurry();
     }
 
-    /// Whom a caller should ask besides this peer.
+    /// Whom a caller should ask besides this peer. `is_new` says that this has never been a member.
     pub fn introduce(
         &mut self,
         net: &mut Net,
         caller: Contact,
         current: Option<&Ledger>,
         relays: &[LinkId],
+        is_new: bool,
     ) -> Vec<Contact> {
-        self.bootstrap.introduce(net, caller, current, relays)
+        let declaration = Some(Fellows::declaration(self.bootstrap.me, &self.roots));
+        let declaration = declaration.filter(|it| is_new && it.len() <= NAMED_PEERS);
+        let others = self.bootstrap.introduce(net, caller, current, relays);
+        declaration.into_iter().flatten().chain(others).take(NAMED_PEERS).collect()
     }
 
     pub fn has_had_an_answer(&self) -> bool {

@@ -105,6 +105,7 @@ impl Vetting {
             self.witnesses = listed.map(Witness::new).collect();
             (self.progress, self.was_late) = (None, false);
         }
+        self.witnesses.iter_mut().for_each(|it| it.is_fellow = rule.fellows.contains(&it.id));
         self.has_lasting_contacts = !rule.roots.lasting_contacts.is_empty();
     }
 
