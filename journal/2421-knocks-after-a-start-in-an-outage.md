@@ -8,4 +8,7 @@
 
 **Test.** `a_peer_that_started_in_an_outage…` in [`backoff.rs`](../crates/murmuration/src/net/backoff.rs).
 
-**Still open.** The first link itself comes as late as before. And a peer that had a link on its own network during the outage has used its fresh start up, as the expected failure beside that test shows. Keeping the addresses that have answered in the data folder would mend both.
+**A peer that had a link on its own network** during the outage had used that fresh start up. So an answer from an address that had been silent for about 25 s gives a second, and one after a minute a third.
+Members can cause those, so a third party can get as many more knocks as from three restarts. Both have tests beside the first.
+
+**Still open.** The first link itself comes as late as before: `known_issue_its_first_knock…`. A peer cannot tell an outage from a third party's silence, unless it keeps the addresses that have answered in its data folder. That was not built.

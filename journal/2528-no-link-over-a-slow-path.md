@@ -6,4 +6,9 @@
 
 **Cause.** A knock and a handshake are each forgotten after 2 s, so every answer comes too late.
 
-**Still open.** No cure has been tried, and there is no test yet. A peer could honour answers to its recent knocks, and give a handshake a multiple of the time that its knock took.
+**Fix.** Knocks still start afresh every 2 s, so that a healed link is as quick as before. But an answer counts for 5 s after its knock, unless that path has a connection by then, and the handshake that follows a late answer has 5 s too.
+A late answer needs the same nonce, code and path as a prompt one.
+
+**Tests.** `a_link_opens_over_a_round_trip_of_up_to_five_seconds` and `a_relayed_link_opens_over_a_slow_path`, in [the transport's tests](../crates/murmuration/src/net/tests/mod.rs).
+
+**Still open.** A round trip of 5 s or more, which is how long a peer keeps a stranger's unfinished handshake: `known_issue_a_link_opens_over_a_longer_round_trip`. The simulator's model of a dial still gives up after 2 s.

@@ -23,6 +23,9 @@ const HOST_BURST: u32 = 8;
 const HOST_PATIENCE: u32 = 3;
 /// The pause at an address where the same key has answered before. It sets how soon a cut link heals.
 const STEADY_PAUSE: Duration = Duration::from_millis(500);
+/// An answer may show that the network is back, and then ends every pause. That happens once in a run for each of these,
+/// if the pauses at the address that answers had grown so often: not at all, and for about 25 s and a minute.
+const FRESH_STARTS: [u32; 3] = [0, 10, 12];
 /// At least this many of the most recently used records are kept, and at most twice as many.
 const RECORDS: usize = 8192;
 
@@ -33,6 +36,12 @@ pub struct Target {
     key_at_host: u64,
     key_at_port: u64,
     is_given: bool,
+}
+
+impl Target {
+    fn patience(self) -> u32 {
+        if self.is_given { GIVEN_PATIENCE } else { 1 }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,7 +74,7 @@ pub struct Backoff<Hasher> {
     hasher: Hasher,
     recent: HashMap<u64, Record>,
     older: HashMap<u64, Record>,
-    has_had_an_answer: bool,
+    fresh_starts: usize,
 }
 
 impl<Hasher: BuildHasher> Backoff<Hasher> {
@@ -97,8 +106,7 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
         if !key.is_due(now) || (host_counts && !host.is_due(now) && !may_borrow) {
             return false;
         }
-        let patience = if target.is_given { GIVEN_PATIENCE } else { 1 };
-        self.put(target.key_at_host, key.after_knock(now, 0, patience));
+        self.put(target.key_at_host, key.after_knock(now, 0, target.patience()));
         if host_counts {
             let turn = host.next_knock.map_or(now, |next| next.max(now));
             let host = Record { borrowed: Some(turn), ..host };
@@ -109,9 +117,15 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
 
     /// Notes that the holder of the key has proved to be there.
     pub fn answered(&mut self, target: Target) {
-        // The network may have been down since the start. This allows no more knocks than one restart would.
-        if !std::mem::replace(&mut self.has_had_an_answer, true) {
-            (self.recent, self.older) = Default::default();
+        let growths = self.get(target.key_at_host).unanswered / target.patience();
+        if FRESH_STARTS.get(self.fresh_starts).is_some_and(|&least| growths >= least) {
+            if self.fresh_starts == 0 {
+                (self.recent, self.older) = Default::default();
+            }
+            self.fresh_starts += 1;
+            for record in self.recent.values_mut().chain(self.older.values_mut()) {
+                (record.next_knock, record.unanswered) = (None, 0);
+            }
         }
         let answered = Record { has_answered: true, ..Record::default() };
         self.put(target.host, answered);
@@ -177,8 +191,32 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it waits")]
-    fn known_issue_so_does_one_that_had_a_link_on_its_own_network_during_the_outage() {
+    fn so_does_one_that_had_a_link_on_its_own_network_during_the_outage() {
         assert!(is_quick_after_an_outage(true), "it waits");
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits")]
+    fn known_issue_its_first_knock_after_the_outage_comes_within_half_a_minute() {
+        let (mut backoff, start) = (Backoff::<RandomState>::default(), Instant::now());
+        let member = backoff.target(0, 1, 0, false);
+        let knocks = (0..330).filter(|&it| backoff.allows(start + Duration::from_secs(it), member));
+        assert!(knocks.max() >= Some(300), "it waits");
+    }
+
+    #[test]
+    fn members_that_answer_late_get_a_third_party_no_more_knocks_than_three_restarts_would() {
+        let (mut backoff, start) = (Backoff::<RandomState>::default(), Instant::now());
+        let (victim, mut knocks) = (backoff.target("victim", 1, 0, false), 0);
+        for second in 0..3600 {
+            let (now, liar) = (start + Duration::from_secs(second), second / 120);
+            let liar = backoff.target(liar, 1, liar, false);
+            backoff.allows(now, liar);
+            if second % 120 == 119 {
+                backoff.answered(liar);
+            }
+            knocks += u32::from(backoff.allows(now, victim));
+        }
+        assert!(knocks <= 4 * 22, "{knocks}");
     }
 }

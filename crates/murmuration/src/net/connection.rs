@@ -19,7 +19,8 @@ use super::{Far, Packet, Path};
 const SETTLING: Duration = Duration::from_secs(2);
 /// Dials start afresh this often, so that QUIC's back-off never delays a healed link.
 pub const UNANSWERED_DIAL: Duration = Duration::from_secs(2);
-const HANDSHAKE: Duration = Duration::from_secs(5);
+/// It is also the longest round trip over which a link opens.
+pub const HANDSHAKE: Duration = Duration::from_secs(5);
 const UNUSED: Duration = Duration::from_secs(10);
 
 /// A connection that sends nothing still answers at the first sweep after this many packets have
@@ -52,6 +53,8 @@ pub struct Connection {
     pub guest: Option<Guest>,
     /// Where the far end said that our knock came from, if we dialled.
     pub sees_us_at: Option<SocketAddr>,
+    /// How long our dial waits for a first answer.
+    pub patience: Duration,
     created: Instant,
     pub opened: Option<Instant>,
     /// When a datagram last went either way.
@@ -82,6 +85,7 @@ impl Connection {
             has_rival: false,
             guest: None,
             sees_us_at: None,
+            patience: UNANSWERED_DIAL,
             created: now,
             opened: None,
             used: now,
@@ -120,7 +124,7 @@ impl Connection {
                     || self.channel.as_ref().is_some_and(Channel::is_spent)
             }
             None => {
-                now - self.created >= if self.heard.is_some() { HANDSHAKE } else { UNANSWERED_DIAL }
+                now - self.created >= if self.heard.is_some() { HANDSHAKE } else { self.patience }
             }
         }
     }

@@ -7,7 +7,7 @@ use constant_time_eq::constant_time_eq;
 
 use super::{Link, Links, MAX_CONNECTIONS, News, ROOM_FOR_DIALS};
 use crate::net::backoff::Target;
-use crate::net::connection::{Connection, UNANSWERED_DIAL};
+use crate::net::connection::{Connection, HANDSHAKE, UNANSWERED_DIAL};
 use crate::net::credentials::{Nonce, Purpose, other_versions};
 use crate::net::knock::Greeting;
 use crate::net::scope::Scope;
@@ -26,6 +26,8 @@ pub(super) struct Attempt {
     path: Path,
     target: Target,
     began: Instant,
+    /// When the back-off last let it knock.
+    knocked: Option<Instant>,
     nonce: Nonce,
     is_answered: bool,
     /// Whoever sees a knock can forge its refusal, so that does not end the attempt.
@@ -65,13 +67,23 @@ impl Links {
         let link = self.links.entry(far).or_default();
         link.dialled = Some(now);
         let (is_answered, is_refused) = (false, false);
-        link.attempts.push(Attempt { path, target, began: now, nonce, is_answered, is_refused });
+        link.attempts.push(Attempt {
+            path,
+            target,
+            began: now,
+            knocked: None,
+            nonce,
+            is_answered,
+            is_refused,
+        });
         self.knocks.insert(nonce, far);
         self.knock(now, far, (path, target, nonce));
     }
 
     fn knock(&mut self, now: Instant, far: Far, (path, target, nonce): (Path, Target, Nonce)) {
         if self.backoff.allows(now, target) {
+            let attempt = self.links.get_mut(&far).and_then(|link| link.attempt(nonce, path));
+            attempt.into_iter().for_each(|it| it.knocked = Some(now));
             let (code, _) = self.settings.invite.codes(nonce, far.purpose());
             let bytes =
                 Greeting::Knock(nonce, code, self.own_ipv6.filter(|_| path.is_relayed())).encode();
@@ -82,13 +94,16 @@ impl Links {
     /// Ends the attempts whose time is up, and repeats the knocks of the others.
     pub(super) fn review_attempts(&mut self, now: Instant) {
         let mut unanswered = Vec::new();
+        self.lapsed.retain(|_, (_, it)| it.knocked.is_some_and(|then| now - then < HANDSHAKE));
         for (&far, link) in &mut self.links {
             let is_over = |it: &mut Attempt| {
                 now - it.began >= if it.is_answered { REDIAL_PAUSE } else { UNANSWERED_DIAL }
             };
-            let over = link.attempts.extract_if(.., is_over);
-            if over.filter(|attempt| self.knocks.remove(&attempt.nonce).is_some()).count() > 0 {
-                self.stats.datagrams_dropped += link.give_up(now, &self.connections);
+            for attempt in Vec::from_iter(link.attempts.extract_if(.., is_over)) {
+                if self.knocks.remove(&attempt.nonce).is_some() {
+                    self.stats.datagrams_dropped += link.give_up(now, &self.connections);
+                    self.lapsed.insert(attempt.nonce, (far, attempt));
+                }
             }
             let waiting = link.attempts.iter().filter(|attempt| !attempt.is_answered);
             unanswered.extend(waiting.map(|it| (far, (it.path, it.target, it.nonce))));
@@ -124,7 +139,8 @@ impl Links {
                 self.packets.push_back(Packet { path, source: local, bytes });
             }
             Greeting::Answer { nonce, code, pass, addr } => {
-                let Some(&far) = self.knocks.get(&nonce) else { return };
+                let lapsed = || self.lapsed.get(&nonce).map(|it| &it.0);
+                let Some(&far) = self.knocks.get(&nonce).or_else(lapsed) else { return };
                 if code != invite.codes(nonce, far.purpose()).1 {
                     let is_its = |&it: &u32| code == invite.codes_in(it, nonce, far.purpose()).1;
                     let Some(its) = other_versions().into_iter().find(is_its) else { return };
@@ -132,7 +148,7 @@ impl Links {
                         self.of_other_version.insert(far);
                     }
                     self.news.push_back(News::OtherVersion(Some((far, its))));
-                } else if let Some(target) = self.end_knock(far, nonce, path)
+                } else if let Some((target, patience)) = self.end_knock(now, far, nonce, path)
                     && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
                     && let config = self.settings.dialling(far.purpose(), pass)
                     && let Ok((handle, quic)) =
@@ -142,7 +158,7 @@ impl Links {
                     self.stats.dials += 1;
                     self.links.entry(far).or_default().dials.push(handle);
                     let mut connection = Connection::new(now, quic, path, Some(far));
-                    connection.sees_us_at = addr;
+                    (connection.sees_us_at, connection.patience) = (addr, patience);
                     self.note_ipv6(path, addr);
                     self.connections.insert(handle, connection);
                     self.follow_up(now, handle);
@@ -186,15 +202,28 @@ impl Links {
         self.own_ipv6.and_then(|_| self.links.get(&far)?.ipv6)
     }
 
-    /// Finds the unanswered knock that an answer along `path` is for, and marks it answered.
-    fn end_knock(&mut self, far: Far, nonce: Nonce, path: Path) -> Option<Target> {
+    /// Finds the unanswered knock that an answer along `path` is for, and marks it answered. Returns its target,
+    /// and how long the handshake may go unanswered.
+    fn end_knock(
+        &mut self,
+        now: Instant,
+        far: Far,
+        nonce: Nonce,
+        path: Path,
+    ) -> Option<(Target, Duration)> {
         let link = self.links.get_mut(&far)?;
         let has_failed = link.failed;
-        let attempt = link.attempt(nonce, path)?;
+        let mut all = link.dials.iter().chain(&link.open).map(|it| &self.connections[it]);
+        let is_served = all.any(|it| it.path == path && !it.is_silent(now));
+        let lapsed = self.lapsed.get_mut(&nonce).map(|it| &mut it.1);
+        let lapsed = lapsed.filter(|it| it.path == path && !it.is_answered && !is_served);
+        let attempt = link.attempt(nonce, path).or(lapsed)?;
         attempt.is_answered = true;
         self.knocks.remove(&nonce);
         self.news.extend(has_failed.then_some(News::Answered(far)));
-        Some(attempt.target)
+        // The answer may be to its first knock.
+        let is_slow = now - attempt.began >= UNANSWERED_DIAL;
+        Some((attempt.target, if is_slow { HANDSHAKE } else { UNANSWERED_DIAL }))
     }
 }
 

@@ -121,6 +121,8 @@ pub struct Links {
     backoff: Backoff<RandomState>,
     /// The link that each unanswered knock is for.
     knocks: HashMap<Nonce, Far>,
+    /// The attempts that have ended unanswered. On a slow path their answers are still to come.
+    lapsed: HashMap<Nonce, (Far, Attempt)>,
     /// Those that have answered as another version, and have made no link since.
     of_other_version: HashSet<Far>,
     /// This machine's public IPv6 address, and those of the latest relayed knocks and answers.
@@ -165,6 +167,7 @@ impl Links {
             passes: Passes::new(now),
             backoff: Backoff::default(),
             knocks: HashMap::new(),
+            lapsed: HashMap::new(),
             of_other_version: HashSet::new(),
             own_ipv6: None,
             ipv6_hints: VecDeque::new(),

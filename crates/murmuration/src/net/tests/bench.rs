@@ -13,9 +13,6 @@ use crate::net::router::Router;
 use crate::seam::Incoming;
 use crate::{Options, WorldFile};
 
-/// One way, between any two hosts.
-const DELAY_MS: u64 = 40;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Site {
     Public,
@@ -55,6 +52,8 @@ pub struct Host {
 pub struct Internet {
     pub world: WorldFile,
     pub hosts: Vec<Host>,
+    /// One way, between any two hosts.
+    pub delay_ms: u64,
     /// One packet in this many is lost, at evenly mixed places.
     pub lose_one_in: u64,
     /// The sender, destination and size of each packet for an address where there is no host.
@@ -106,7 +105,17 @@ impl Internet {
         };
         let hosts = sites.iter().enumerate().map(host).collect();
         let (flying, strays) = Default::default();
-        Self { world, hosts, lose_one_in: u64::MAX, strays, start, now_ms: 0, packets: 0, flying }
+        Self {
+            world,
+            hosts,
+            delay_ms: 40,
+            lose_one_in: u64::MAX,
+            strays,
+            start,
+            now_ms: 0,
+            packets: 0,
+            flying,
+        }
     }
 
     pub fn now(&self) -> Instant {
@@ -220,7 +229,7 @@ impl Internet {
             let luck = blake3::hash(&self.packets.to_le_bytes());
             let luck = u64::from_le_bytes(std::array::from_fn(|at| luck.as_bytes()[at]));
             if !host.is_cut_off && luck % self.lose_one_in != 0 {
-                self.flying.insert((self.now_ms + DELAY_MS, self.packets), (from, to, packet));
+                self.flying.insert((self.now_ms + self.delay_ms, self.packets), (from, to, packet));
             }
         }
     }

@@ -156,6 +156,36 @@ fn a_link_recovers_within_a_second_and_a_half_however_long_the_partition() {
     }
 }
 
+/// Has a link open over a slow path, and again after a restart.
+fn assert_links_over(round_trip_ms: u64) {
+    let mut net = Internet::new(&[Public, Public]);
+    net.delay_ms = round_trip_ms / 2;
+    for _ in 0..2 {
+        net.chat(PAIR, 100, 100, 6 * round_trip_ms);
+        assert!(net.chat(PAIR, 100, 100, 20_000) >= 199, "no link over {round_trip_ms} ms");
+        net.restart(1);
+    }
+}
+
+#[test]
+fn a_link_opens_over_a_round_trip_of_up_to_five_seconds() {
+    [1700, 2000, 2100, 2400, 3000, 4000, 4900].into_iter().for_each(assert_links_over);
+}
+
+#[test]
+#[should_panic(expected = "no link over 6000 ms")]
+fn known_issue_a_link_opens_over_a_longer_round_trip() {
+    assert_links_over(6000);
+}
+
+#[test]
+fn a_relayed_link_opens_over_a_slow_path() {
+    let mut net = behind(RandomNat, RandomNat);
+    net.delay_ms = 750;
+    net.chat(PAIR, 100, 100, 20_000);
+    assert!(net.chat(PAIR, 100, 100, 20_000) >= 199);
+}
+
 #[test]
 fn a_stranger_is_refused_and_leaves_no_state() {
     let mut net = Internet::new(&[Public, Public]);
