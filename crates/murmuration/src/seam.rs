@@ -52,6 +52,9 @@ pub trait Transport: Send {
     /// Ends the pauses between dials of addresses that have not answered.
     fn knock_afresh(&mut self) {}
 
+    /// Keeps those pauses short for these peers from now on, and for no others.
+    fn keep_calling(&mut self, _peers: &[Contact]) {}
+
     /// Says where others can dial this peer from now on. With none, that is its own address again.
     fn advertise(&mut self, _addr: Option<SocketAddr>) {}
 

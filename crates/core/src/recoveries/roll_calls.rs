@@ -13,6 +13,7 @@ use crate::chain::recovery::Rejected;
 use crate::context::Context;
 use crate::members::roll_call;
 use crate::net::Net;
+use crate::net::links::unrouted;
 use crate::net::poll::Poll;
 use crate::params::FULL_MESH;
 use crate::replica::Replica;
@@ -49,6 +50,8 @@ pub(crate) struct RollCalls {
     unwitnessed: Option<(Round, Time)>,
     /// The last peer that turned this one away, why, and when.
     refusal: Option<(PeerId, Option<Barred>, Time)>,
+    /// The last peers that have called the roll here and that its roster lacks. They may have joined since.
+    strangers: Vec<PeerId>,
 }
 
 /// One round of questions.
@@ -59,10 +62,11 @@ struct Call {
 }
 
 impl Call {
-    fn new(cx: &Context, own: &Ledger, catchup: &Catchup) -> Self {
+    fn new(cx: &Context, own: &Ledger, catchup: &Catchup, strangers: &[PeerId]) -> Self {
         let ledger = catchup.proved(own);
-        let poll = roll_call::begin(ledger, cx.me, catchup.informants(&cx.net, ledger.head));
-        Self { poll, began: cx.net.now, ended: None }
+        let mut others = catchup.informants(&cx.net, ledger.head);
+        others.extend(strangers.iter().copied().map(unrouted));
+        Self { poll: roll_call::begin(ledger, cx.me, others), began: cx.net.now, ended: None }
     }
 
     fn is_fresh(&self, now: Time) -> bool {
@@ -79,7 +83,8 @@ impl RollCalls {
     /// Begins a roll call that the driver waits for, unless there is one.
     pub fn call(&mut self, cx: &Context, (own, catchup): (&Ledger, &Catchup)) {
         if !std::mem::replace(&mut self.is_awaited, true) {
-            (self.open, self.began) = (Some(Call::new(cx, own, catchup)), cx.net.now);
+            (self.open, self.began) =
+                (Some(Call::new(cx, own, catchup, &self.strangers)), cx.net.now);
         }
     }
 
@@ -97,7 +102,7 @@ impl RollCalls {
             && cx.is_stalled()
             && net.now.since(self.began) >= net.time_to_seal()
         {
-            (self.open, self.began) = (Some(Call::new(cx, own, catchup)), net.now);
+            (self.open, self.began) = (Some(Call::new(cx, own, catchup, &self.strangers)), net.now);
         }
     }
 
@@ -128,6 +133,14 @@ impl RollCalls {
         (now.since(then) < REFUSAL_LIFE && !self.ignored.contains(&by)).then_some((by, why))
     }
 
+    /// Another peer has called the roll.
+    pub fn on_call(&mut self, ledger: &Ledger, from: PeerId) {
+        if ledger.roster.address(from).is_none() && !self.strangers.contains(&from) {
+            self.strangers.insert(0, from);
+            self.strangers.truncate(FULL_MESH);
+        }
+    }
+
     /// Takes an answer. One who is ahead is asked for its history.
     pub fn on_present(
         &mut self,
@@ -136,10 +149,11 @@ impl RollCalls {
         from: PeerId,
         presence: Presence,
     ) {
+        let stranger = self.strangers.contains(&from).then(|| unrouted(from));
         if let Some(Call { poll, .. }) = &mut self.open
             && poll.on_answer(from, presence)
             && presence.head > ledger.head
-            && let Some(contact) = ledger.roster.address(from)
+            && let Some(contact) = ledger.roster.address(from).or(stranger)
         {
             catchup.call(&mut cx.net, &[contact]);
         }
@@ -177,7 +191,7 @@ impl RollCalls {
             return;
         }
         // A replay has brought members that were not asked, and they may have a longer history still.
-        let again = Call::new(cx, own, catchup);
+        let again = Call::new(cx, own, catchup, &self.strangers);
         let has_changed = self.fetched >= Some(call.began) || cx.is_stalled();
         if call.began.since(self.began) < LONGEST_WAIT
             && ((has_changed && !call.poll.covers(&again.poll)) || !call.is_fresh(now + FRESH / 2))

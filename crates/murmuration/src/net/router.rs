@@ -108,6 +108,11 @@ impl Router {
         self.links.knock_afresh(now);
     }
 
+    /// As [`Transport::keep_calling`](crate::seam::Transport::keep_calling).
+    pub fn keep_calling(&mut self, peers: &[Contact]) {
+        self.links.keep_calling(peers);
+    }
+
     /// The address and relay that others should use.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         self.contact

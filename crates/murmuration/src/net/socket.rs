@@ -257,6 +257,10 @@ impl Transport for Socket {
         self.router.send(Instant::now(), to, route, datagram);
     }
 
+    fn keep_calling(&mut self, peers: &[Contact]) {
+        self.router.keep_calling(peers);
+    }
+
     fn knock_afresh(&mut self) {
         self.router.knock_afresh(Instant::now());
     }

@@ -71,7 +71,7 @@ impl Links {
     }
 
     fn knock(&mut self, now: Instant, far: Far, (path, target, nonce): (Path, Target, Nonce)) {
-        if self.backoff.allows(now, target) {
+        if self.backoff.allows(now, target) | self.awaited.allows(now, far, path) {
             let (code, _) = self.settings.invite.codes(nonce, far.purpose());
             let bytes =
                 Greeting::Knock(nonce, code, self.own_ipv6.filter(|_| path.is_relayed())).encode();

@@ -5,6 +5,7 @@
 //! silent, then one that is direct, then the newest. The side with the higher key also follows the
 //! other's choice, so after simultaneous dials one connection falls idle, and closes.
 
+mod awaited;
 mod dials;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -20,6 +21,7 @@ use quinn_proto::{
 use rustls::pki_types::CertificateDer;
 use smallvec::SmallVec;
 
+use self::awaited::Awaited;
 use self::dials::Attempt;
 use super::backoff::Backoff;
 use super::certificate_check::{self, CertificateCheck};
@@ -119,6 +121,7 @@ pub struct Links {
     endpoint: Endpoint,
     passes: Passes,
     backoff: Backoff<RandomState>,
+    awaited: Awaited,
     /// The link that each unanswered knock is for.
     knocks: HashMap<Nonce, Far>,
     /// Those that have answered as another version, and have made no link since.
@@ -164,6 +167,7 @@ impl Links {
             certificate_check,
             passes: Passes::new(now),
             backoff: Backoff::default(),
+            awaited: Awaited::default(),
             knocks: HashMap::new(),
             of_other_version: HashSet::new(),
             own_ipv6: None,
