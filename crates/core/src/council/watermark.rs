@@ -60,6 +60,8 @@ pub(crate) struct VoteCount {
     synced: u64,
     /// Whether the log names this series.
     is_noted: bool,
+    /// Whether the log begins a world. It has no count until its first vote.
+    is_founders: bool,
     /// The series and the count with which the log was found.
     found: Option<(u64, u64)>,
     /// A watermark with votes that the log lacks. It stands until this run has voted or found its fence.
@@ -80,6 +82,7 @@ impl VoteCount {
                 self.follow(series);
             }
             (NoteKind::Votes(_), Some((_, votes))) => *votes += 1,
+            (NoteKind::Memory(Round(0)), _) => self.is_founders = true,
             _ => {}
         }
     }
@@ -104,7 +107,7 @@ impl VoteCount {
         let is_later = |(series, _)| series & GENERATION > watermark.series & GENERATION;
         let is_later = self.found.is_some_and(is_later);
         if self.lacks_votes_of(watermark) {
-            let is_old = self.found.is_some() && !is_later;
+            let is_old = (self.found.is_some() || self.is_founders) && !is_later;
             if !is_later {
                 self.missed = Some(watermark);
                 self.follow(watermark.series);

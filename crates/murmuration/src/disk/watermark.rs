@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
-use murmuration_core::{Peer, Watermark};
+use murmuration_core::{Founding, Peer, Watermark};
 
 use crate::FileError;
 
@@ -17,7 +17,7 @@ const HANDED_OVER: &str = "left";
 pub(crate) struct WatermarkFile {
     path: PathBuf,
     file: Option<File>,
-    stored: Option<Watermark>,
+    stored: Option<(Watermark, Option<Founding>)>,
     /// Whether root is running this peer for the first time, as when it prepares the directory for a service.
     is_roots_setup: bool,
 }
@@ -40,26 +40,30 @@ impl WatermarkFile {
         let mut open = || {
             let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
             file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
-            let last = Watermark::from_bytes(&bytes);
+            let last = decode(&bytes, peer);
             last.into_iter().for_each(|it| peer.check_log(it));
             if !last.is_some_and(Watermark::has_votes) {
-                handed_over(&path).into_iter().for_each(|it| peer.check_log_loosely(it));
+                let left = handed_over(&path).and_then(|bytes| decode(&bytes, peer));
+                left.into_iter().for_each(|it| peer.check_log_loosely(it));
             }
             let is_roots_setup = is_first_run && file.as_ref().map_or(Ok(false), is_roots)?;
             let mut this = Self { path: path.clone(), file, stored: None, is_roots_setup };
-            this.store(peer.watermark()).map(|()| this)
+            this.store(peer).map(|()| this)
         };
         open().map_err(FileError::at(&path))
     }
 
-    /// Stores a watermark, or else removes the last, which would vouch for an old log. It fails if it
+    /// Stores a peer's watermark, or else removes the last, which would vouch for an old log. It fails if it
     /// can do neither.
-    pub fn store(&mut self, watermark: Watermark) -> io::Result<()> {
-        let Some(file) = self.file.as_mut().filter(|_| self.stored != Some(watermark)) else {
+    pub fn store(&mut self, peer: &Peer) -> io::Result<()> {
+        let new @ (watermark, founding) = (peer.watermark(), peer.founding());
+        let Some(file) = self.file.as_mut().filter(|_| self.stored != Some(new)) else {
             return Ok(());
         };
-        match file.rewind().and_then(|()| file.write_all(&watermark.to_bytes())) {
-            Ok(()) => self.stored = Some(watermark),
+        let mut bytes = watermark.to_bytes().to_vec();
+        bytes.extend(founding.into_iter().flat_map(|it| it.0));
+        match file.rewind().and_then(|()| file.write_all(&bytes)) {
+            Ok(()) => self.stored = Some(new),
             Err(_) => self.remove()?,
         }
         Ok(())
@@ -73,7 +77,7 @@ impl WatermarkFile {
             && (self.is_roots_setup || (is_off_roster && is_roots(file)?))
         {
             // An earlier one that was handed over shows more.
-            if !self.stored.is_some_and(Watermark::has_votes) {
+            if !self.stored.is_some_and(|it| it.0.has_votes()) {
                 return self.remove();
             }
             #[cfg(unix)]
@@ -93,12 +97,19 @@ impl WatermarkFile {
     }
 }
 
+/// The watermark in a file, unless the founding that follows it is not the peer's, as after a second migration.
+fn decode(bytes: &[u8], peer: &Peer) -> Option<Watermark> {
+    let (watermark, founding) = bytes.split_at_checked(peer.watermark().to_bytes().len())?;
+    let is_own = founding.is_empty() || peer.founding().is_none_or(|it| it.0 == founding);
+    Watermark::from_bytes(watermark).filter(|_| is_own)
+}
+
 /// What root has [handed over](WatermarkFile::hand_over). Anyone else's file of that name counts for nothing.
-fn handed_over(path: &Path) -> Option<Watermark> {
+fn handed_over(path: &Path) -> Option<Vec<u8>> {
     let path = path.with_extension(HANDED_OVER);
     #[cfg(unix)]
     fs::symlink_metadata(&path).ok().filter(|it| std::os::unix::fs::MetadataExt::uid(it) == 0)?;
-    Watermark::from_bytes(&fs::read(path).ok()?)
+    fs::read(path).ok()
 }
 
 /// Opens or makes the file. There is none if it is not there and cannot be made.
