@@ -106,8 +106,8 @@ impl Publishing {
     }
 
     /// See [`IdempotencyKeys::doubt`].
-    pub fn doubt_key(&mut self, key: u64, now: Time, time: u64) -> bool {
-        self.publisher.keys.doubt(key, now, time)
+    pub fn doubt_key(&mut self, key: u64, is_unsettled: bool, now: Time, time: u64) -> bool {
+        self.publisher.keys.doubt(key, is_unsettled, now, time)
     }
 
     /// Takes a new call at a peer that is live, unless there is no room for it.
