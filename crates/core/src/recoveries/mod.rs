@@ -7,6 +7,7 @@
 pub(crate) mod owner;
 pub(crate) mod roll_calls;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::chain::histories::{Histories, Lineage};
@@ -14,10 +15,11 @@ use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::recovery::Countersigned;
 use crate::context::Context;
+use crate::io::output::Output;
 use crate::store::record::{NoteKind, Record};
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
-use crate::types::{HistoryId, Time};
+use crate::types::{HistoryId, Ticket, Time};
 use crate::wire::Message;
 
 /// The world as a whole calls one of those whom a recovery dismissed once in this many rounds at first,
@@ -31,6 +33,8 @@ pub(crate) struct Recoveries {
     histories: Histories,
     /// Since when a round has waited for news of recoveries.
     asking_since: Option<Time>,
+    /// The open calls whose keys may have an event in a history that was given up.
+    doubted_calls: BTreeSet<Ticket>,
 }
 
 /// What a recovery that has come turns out to be.
@@ -47,7 +51,11 @@ pub(crate) enum Learnt {
 impl Recoveries {
     /// Those that a log knows of.
     pub fn of(records: &[Record]) -> Self {
-        Self { histories: Record::histories(records), asking_since: None }
+        Self {
+            histories: Record::histories(records),
+            asking_since: None,
+            doubted_calls: BTreeSet::new(),
+        }
     }
 
     pub fn histories(&self) -> &Histories {
@@ -128,6 +136,24 @@ impl Recoveries {
         }
         catchup.look_around(net, Some(ledger));
         net.now.since(*self.asking_since.get_or_insert(net.now)) >= patience
+    }
+
+    pub fn doubt_call(&mut self, ticket: Ticket) {
+        self.doubted_calls.insert(ticket);
+    }
+
+    /// Makes the refusal of a doubted call unknown.
+    pub fn vetted(&mut self, output: Output) -> Output {
+        match output {
+            Output::Refused(ticket, _) if self.doubted_calls.remove(&ticket) => {
+                Output::Unknown(ticket)
+            }
+            Output::Accepted(ticket, _) | Output::Unknown(ticket) => {
+                self.doubted_calls.remove(&ticket);
+                output
+            }
+            output => output,
+        }
     }
 
     /// The head has moved.
