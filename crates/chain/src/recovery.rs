@@ -70,10 +70,7 @@ pub enum Rejected {
     )]
     PeerRefuses(PeerId),
     /// The peer has no vote key.
-    #[error(
-        "the peer that recovers a world must vote; start it again without follow-only, \
-         and if the world names its voters, use a peer that has the identity of one"
-    )]
+    #[error("the peer that recovers a world must vote; start it again without follow-only")]
     FollowsOnly,
     /// The peer has no history to go on from.
     #[error("this peer has no history; use the data directory of one that has been a member")]

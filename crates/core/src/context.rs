@@ -22,6 +22,8 @@ pub(crate) struct Context {
     /// The last version of the ledger that this peer knows.
     pub newest: LedgerVersion,
     pub identity: Identity,
+    /// The vote secret of a peer that its world does not name as a voter.
+    pub spare_vote_secret: Option<crate::types::VoteSecret>,
     pub me: PeerId,
     pub shared: Shared,
     /// Chooses this peer's private neighbours.
@@ -59,6 +61,7 @@ impl Context {
             newest: LedgerVersion::NEWEST,
             world,
             identity,
+            spare_vote_secret: None,
             shared,
         }
     }

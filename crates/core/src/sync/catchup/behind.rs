@@ -29,6 +29,10 @@ impl Catchup {
         catchup
     }
 
+    pub fn set_can_vote(&mut self, can_vote: bool) {
+        self.standing.can_vote = can_vote;
+    }
+
     /// Takes the roots as the player gives them, which may name this peer itself.
     pub fn replace_roots(&mut self, now: Time, roots: Roots) {
         self.find_self(&roots);
