@@ -66,8 +66,7 @@ fn known_issue_a_ban_that_a_recovery_gave_up_keeps_its_player_from_starting() {
 }
 
 #[test]
-#[should_panic(expected = "must vote")]
-fn known_issue_only_a_named_voters_identity_can_recover_its_world() {
+fn a_guest_can_recover_a_world_that_names_its_voters() {
     let keys = World::new();
     let host = keys.succeeds("id --data host");
     let world = World::with(&format!("--round-ms 20 --voters {host}"));
@@ -77,6 +76,11 @@ fn known_issue_only_a_named_voters_identity_can_recover_its_world() {
     drop(host);
     wait_for(&guest, "state", "holding");
     world.succeeds("world recover --world world --data guest --yes");
+    let guest = guest.live();
+    accepted(&guest, b"recovered");
+    drop(guest);
+    let guest = world.start("guest", "").live();
+    accepted(&guest, b"restarted");
 }
 
 #[test]
@@ -108,4 +112,25 @@ fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
     while is_knocked_at() {}
     a.call("POST /v1/roll-call", &[], b"").ok();
     assert!((0..3).all(|_| is_knocked_at()));
+}
+
+/// A former member's folder may not know of this peer, and its owner may start it only to recover the world.
+#[test]
+fn a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached() {
+    let world = World::with("--round-ms 20");
+    let a = world.found("a");
+    let [b, mut former] = ["b", "former"].map(|name| world.join(name, &a));
+    let address = former.listen().to_owned();
+    former.process.signal("TERM");
+    former.process.wait();
+    let round = || a.status()["round"].as_u64().unwrap();
+    let forgotten = round() + 100;
+    eventually("it is off the roster", || (round() > forgotten).then_some(()));
+    drop((a, b));
+    let former = std::net::UdpSocket::bind(address).unwrap();
+    let _a = world.start("a", "");
+    former.set_read_timeout(Some(std::time::Duration::from_secs(6))).unwrap();
+    let is_knocked_at = || former.recv(&mut [0; 2048]).is_ok();
+    eventually("it dials", || is_knocked_at().then_some(()));
+    assert!((0..10).all(|_| is_knocked_at()), "its knocks grow rare");
 }

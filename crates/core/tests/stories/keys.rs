@@ -241,6 +241,24 @@ fn nor_does_one_that_goes_on_through_a_long_cut() {
 }
 
 #[test]
+fn nor_does_one_at_a_peer_that_starts_in_that_cut() {
+    let (mut village, _) = three_calls_and_an_empty_disk();
+    village.drop_history();
+    village.isolate(&[CALLER]);
+    village.lasting_contacts = vec![0];
+    village.start(CALLER, 0);
+    for _ in 0..7 {
+        assert_eq!(village.call("second"), None);
+        village.run(100.0);
+    }
+    village.cut.clear();
+    village.run(60.0);
+    assert_eq!(village.call("second"), None);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+    village.only("second");
+}
+
+#[test]
 fn keys_that_nobody_retains_are_unknown_until_they_expire() {
     let (mut village, _) = three_calls_and_an_empty_disk();
     village.drop_history();

@@ -1644,3 +1644,14 @@ fn a_short_run_with_no_log_does_not_blind_the_watermark() {
     village.run(1.0);
     assert!(knows_for_a_copy(&mut village, old));
 }
+
+#[test]
+fn a_founders_log_from_before_its_first_vote_is_known_for_a_copy() {
+    let mut village = Village::of(1);
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk.truncate(1);
+    village.start(0, 0);
+    village.run(10.0);
+    assert!(village.publish(0, "in its place").is_err());
+}

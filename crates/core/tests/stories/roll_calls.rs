@@ -152,3 +152,40 @@ fn a_peer_that_is_turned_away_says_so_and_neither_advises_nor_takes_a_recovery()
     assert!(reason.contains("turns it away") && !reason.contains("recovery"), "{reason}");
     assert_eq!(recover_from(&mut village, &roll), Err(Rejected::PeerRefuses(identity(1).id())));
 }
+
+/// Peer 3 joins after peer 0 has crashed, accepts an event, and outlives the others. Says whether a recovery at 0 keeps that.
+fn keeps_what_a_stranger_has(prepare: impl FnOnce(&mut Village)) -> bool {
+    let mut village = Village::of(3);
+    village.cut_power(0);
+    village.run(30.0);
+    village.more_contacts = vec![2];
+    let stranger = village.add(1);
+    village.run(20.0);
+    assert!(village.accepts(stranger, "accepted"));
+    (1..3).for_each(|index| village.cut_power(index));
+    village.run(40.0);
+    village.more_contacts.clear();
+    prepare(&mut village);
+    village.start(0, 0);
+    village.run(2.0);
+    roll_without(&mut village, &[]).position == status(&mut village, stranger).position
+}
+
+/// Its other calls go to only some of the former members, by lot.
+#[test]
+fn a_stranger_that_calls_the_roll_is_asked_in_turn() {
+    assert!(keeps_what_a_stranger_has(|village| {
+        village.forger = Some(Box::new(|_, to, frame| {
+            if let (0, Frame::Message(it @ Message::AskBootstrap(_))) = (to, frame) {
+                *it = Message::AskNeighbours;
+            }
+        }));
+    }));
+}
+
+#[test]
+#[should_panic(expected = "the survivor is not found")]
+fn known_issue_a_roll_call_misses_a_survivor_if_neither_has_the_others_address() {
+    let is_kept = keeps_what_a_stranger_has(|village| _ = village.moved.insert(0));
+    assert!(is_kept, "the survivor is not found");
+}
