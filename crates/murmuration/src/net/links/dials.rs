@@ -81,7 +81,7 @@ impl Links {
     }
 
     fn knock(&mut self, now: Instant, far: Far, (path, target, nonce): (Path, Target, Nonce)) {
-        if self.backoff.allows(now, target) {
+        if self.backoff.allows(now, target) | self.awaited.allows(now, far, path) {
             let attempt = self.links.get_mut(&far).and_then(|link| link.attempt(nonce, path));
             attempt.into_iter().for_each(|it| it.knocked = Some(now));
             let (code, _) = self.settings.invite.codes(nonce, far.purpose());
