@@ -3,6 +3,8 @@
 //! Simulated peers take no time to think, so here each is put behind a model of a crowded machine.
 //! Its costs are rounded from a profile of real peers (`journal/47-starvation.md`).
 
+mod seeds;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -23,6 +25,8 @@ use murmuration_lab::schedule::Schedule;
 use murmuration_lab::sim::{Boot, Node, Options, Protocol, Shipped, Simulation, recorder};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::seeds::each_seed;
 
 const RECEIVE_US: u64 = 15;
 const PARCEL_US: u64 = 35;
@@ -208,10 +212,10 @@ fn known_issue_calls_hang_while_every_peer_is_short_of_processor_time() {
 }
 
 /// The calls that hang at the other peers of 130, while the chosen ones have this share of a core each.
-fn hung_calls_beside(on: &str, share: f64) -> u64 {
+fn hung_calls_beside(on: &str, share: f64, seed: u64) -> u64 {
     // The fault does no harm. It only names the group.
     let text = format!(
-        "seed = 1\npeers = 130\nseconds = 30\nload.rate = 1000\nchurn.per_minute = 0\n\
+        "seed = {seed}\npeers = 130\nseconds = 30\nload.rate = 1000\nchurn.per_minute = 0\n\
         [[fault]]\nname = 'starved'\nat_s = 0\n{on}\ndo.jump_wall_clock_s = 1"
     );
     let options = Options { threads: 4, ..Options::default() };
@@ -227,7 +231,7 @@ fn hung_calls_beside(on: &str, share: f64) -> u64 {
 #[test]
 fn a_starved_fifth_does_not_hold_up_the_rest() {
     let fifth = format!("on.peers = {:?}", Vec::from_iter((0..130).step_by(5)));
-    assert_eq!(hung_calls_beside(&fifth, 0.1), 0);
+    assert_eq!(hung_calls_beside(&fifth, 0.1, 1), 0);
 }
 
 #[test]
@@ -242,12 +246,24 @@ fn known_issue_a_peer_that_alone_is_starved_falls_behind() {
 
 #[test]
 fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
-    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1), 0);
+    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1, 1), 0);
+}
+
+#[test]
+#[ignore = "run by `scripts/check long_searches`"]
+fn long_search_hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
+    each_seed(2..=8, |seed| assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1, seed), 0));
 }
 
 #[test]
 fn no_call_hangs_while_hubs_with_a_fortieth_of_a_core_resign() {
-    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025), 0);
+    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025, 1), 0);
+}
+
+#[test]
+#[ignore = "run by `scripts/check long_searches`"]
+fn long_search_no_call_hangs_while_hubs_with_a_fortieth_of_a_core_resign() {
+    each_seed(2..20, |seed| assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025, seed), 0));
 }
 
 /// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.

@@ -61,7 +61,7 @@ fn an_open_world_bans_a_player_and_later_turns_away_all_who_have_no_certificate(
     assert_stops(c, "banned");
     wait_for(&a, "members", 2);
 
-    world.orders(&format!("{SET} --certified"));
+    world.succeeds(&format!("{SET} --certified"));
     assert_stops(
         world.start("d", &format!("--join {}", a.contact)),
         "only players with a certificate",

@@ -256,14 +256,11 @@ impl Peer {
 
     /// Publishes all of `payloads` in order, waiting whenever the world is busy.
     pub fn publish_all(&self, mut payloads: &[Vec<u8>]) {
-        // Large events can stall a starved machine's world for a second, and then it holds.
-        let may_hold = payloads.iter().any(|it| it.len() >= 16_000);
         eventually("all are accepted", || {
             let answer = self.batch(&payloads[..payloads.len().min(128)]).ok();
             for result in answer["results"].as_array().unwrap() {
                 match result["status"].as_u64().unwrap() {
                     200 => payloads = &payloads[1..],
-                    503 if may_hold => assert_eq!(result["error"], "holding"),
                     status => assert!(matches!(status, 424 | 429), "{result}"),
                 }
             }

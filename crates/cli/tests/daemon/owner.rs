@@ -51,7 +51,7 @@ fn a_certified_world_turns_away_the_uncertified_and_throws_out_the_revoked() {
     fs::copy(world.path("b/certificate"), world.path("d/certificate")).unwrap();
     world.fails(&join("d"), "another player's");
 
-    world.orders(&format!("world revoke --world world --player {cheat} --data b"));
+    world.succeeds(&format!("world revoke --world world --player {cheat} --data b"));
     assert_stops(c, "revoked");
     wait_for(&a, "members", 2);
     world.fails(&join("c"), "revoked");

@@ -89,6 +89,21 @@ fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
 /// The host's word is in its hello, which need not be in the first round that it seals.
 #[test]
 fn a_guest_delivers_no_event_unwarned_before_it_knows_of_its_hosts_trusted_start() {
+    at_the_first_event_after_a_trusted_host(assert_warned_until_it_knows);
+}
+
+#[test]
+#[should_panic(expected = "it has yet to hear of the trusted start")]
+fn known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start() {
+    at_the_first_event_after_a_trusted_host(assert_knows);
+}
+
+fn assert_knows(village: &mut Village, guest: usize) {
+    let knows = village.with(guest, |peer, _| peer.may_reuse_positions());
+    assert!(knows, "it has yet to hear of the trusted start");
+}
+
+fn at_the_first_event_after_a_trusted_host(check: fn(&mut Village, usize)) {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     village.houses[1].expired = Some(Vec::new());
     village.cut_power(0);
@@ -98,7 +113,7 @@ fn a_guest_delivers_no_event_unwarned_before_it_knows_of_its_hosts_trusted_start
     while village.story(1).is_empty() {
         village.run(0.001);
     }
-    assert_warned_until_it_knows(&mut village, 1);
+    check(&mut village, 1);
 }
 
 /// From its first event until it knows of a trusted start, each round shows that a restarted seat sealed it.
@@ -122,6 +137,17 @@ fn assert_warned_until_it_knows(village: &mut Village, guest: usize) {
 /// A contested round may seal events before that hello.
 #[test]
 fn nor_before_it_knows_that_one_of_its_hosts_was_trusted() {
+    at_the_first_event_after_one_trusted_host_of_two(assert_warned_until_it_knows);
+}
+
+/// A reader that gives no checksum then has to wait.
+#[test]
+#[should_panic(expected = "it has yet to hear of the trusted start")]
+fn known_issue_a_guest_delivers_an_event_before_it_knows_that_one_of_its_hosts_was_trusted() {
+    at_the_first_event_after_one_trusted_host_of_two(assert_knows);
+}
+
+fn at_the_first_event_after_one_trusted_host_of_two(check: fn(&mut Village, usize)) {
     for turn in 0..40 {
         let mut village = Village::with_settings(4, |it| it.followers.extend([2, 3]));
         village.houses[2].expired = Some(Vec::new());
@@ -143,7 +169,7 @@ fn nor_before_it_knows_that_one_of_its_hosts_was_trusted() {
                 break;
             }
         }
-        assert_warned_until_it_knows(&mut village, 2);
+        check(&mut village, 2);
     }
 }
 

@@ -468,10 +468,16 @@ fn players_that_quit_after_most_lasting_contacts() -> Village {
 
 /// They cannot tell this from the story in which two past seats lie, and the lasting contacts are only late.
 #[test]
-#[should_panic(expected = "[LastingContactsSilent, Publishing]")]
+#[should_panic(expected = "[LastingContactsSilent, LastingContactsSilent]")]
 fn known_issue_players_that_have_quit_come_back_while_most_lasting_contacts_are_gone() {
     let mut village = players_that_quit_after_most_lasting_contacts();
-    // Silent lasting contacts have a minute to object.
+    assert_eq!([2, 5].map(|index| status(&mut village, index).cause), [Cause::Publishing; 2]);
+}
+
+#[test]
+#[should_panic(expected = "[LastingContactsSilent, Publishing]")]
+fn known_issue_players_that_have_quit_come_back_once_silent_contacts_have_had_a_minute_to_object() {
+    let mut village = players_that_quit_after_most_lasting_contacts();
     village.run(45.0);
     assert_eq!([2, 5].map(|index| status(&mut village, index).cause), [Cause::Publishing; 2]);
 }
@@ -647,6 +653,26 @@ fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_no_witness_answers() {
                 *frame = Frame::Have(Round(0), Vec::new());
             }
         }));
+        village.run(20.0);
+        assert_finds_the_true_history(&mut village, newcomer);
+    }
+}
+
+/// Honest peers serve history, and none of them confirms anything.
+#[test]
+#[should_panic(expected = "left: []")]
+fn known_issue_the_mark_of_a_ticket_lets_a_newcomer_in_when_nobody_confirms_it() {
+    for age in [0.0, 200.0] {
+        let (mut village, old) = grown_world(&[]);
+        village.run(age);
+        issue_ticket(&mut village, 2, 5);
+        let mut village = turn_liar((village, old), is_about_marks);
+        village.more_contacts = vec![3, LIAR];
+        let newcomer = village.add(2);
+        village.isolate(&HONEST);
+        village.run(30.0);
+        assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+        village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
         village.run(20.0);
         assert_finds_the_true_history(&mut village, newcomer);
     }

@@ -123,10 +123,12 @@ fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
         scenario.world.capacity_bytes_per_s = Some(200_000);
         let figures = simulate(&scenario, true).figures;
         assert_eq!((figures.violations, figures.misses), (0, 0));
-        assert!(figures.latency_ms.p99 <= 3000, "honest events are slow on seed {seed}");
+        (figures.latency_ms.p99 > 3000).then_some(seed)
     };
     for first in (0..7).rev().map(|eights| 8 * eights + 1) {
-        rayon::scope(|all| (first..first + 8).for_each(|seed| all.spawn(move |_| test(seed))));
+        // All eight are judged first, so that a slow seed cannot hide another's violation.
+        let slow: Vec<u64> = (first..first + 8).into_par_iter().filter_map(test).collect();
+        assert!(slow.is_empty(), "honest events are slow on seeds {slow:?}");
     }
 }
 

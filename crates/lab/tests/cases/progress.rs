@@ -79,6 +79,21 @@ fn nor_does_a_slow_relay_stop_sixteen() {
     });
 }
 
+/// It takes luck, so the search goes on past the first six seeds, of which two at most may be stuck.
+#[test]
+#[should_panic(expected = "twenty friends are stuck")]
+fn known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish() {
+    let is_stuck = |&seed: &u64| {
+        let outcome = trial(&Scenario { peers: 20, ..file("slow-relay", seed) }, &Trace::default());
+        assert!(matches!(outcome, Outcome::Recovered | Outcome::Stuck(_)), "{seed}: {outcome:?}");
+        outcome != Outcome::Recovered
+    };
+    let stuck = (0..6).into_par_iter().filter(is_stuck).count();
+    assert!(stuck <= 2, "it has become worse: {stuck} of six");
+    let has_none = stuck == 0 && (6..100).into_par_iter().find_any(is_stuck).is_none();
+    assert!(has_none, "twenty friends are stuck");
+}
+
 /// Each publishes five events in two seconds, which is more than the relay's line can hand to all the others.
 #[test]
 #[should_panic(expected = "Stuck")]

@@ -82,6 +82,9 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ),
 ];
 
+/// The scenario, the key and the worst value of each figure that is listed as failing. Any more is another failure.
+const BOUNDS: &[(&str, &str, f64)] = &[("heal-split", "recovery.publishing_ms", 7500.0)];
+
 /// Whether a seed of the fuzzer is listed as an open bug.
 pub fn fails(seed: u64) -> bool {
     KNOWN.iter().any(|(_, case, kind)| matches!(case, Seed(it) if *it == seed) && *kind != FIXED)
@@ -160,7 +163,14 @@ pub fn of_trial(scenario: &Scenario) -> Vec<String> {
 pub fn of_sim(scenario: &Scenario) -> Vec<String> {
     let run = simulate(scenario, &Options { threads: 4, ..Options::default() }).unwrap();
     let report = run.report(&Scope::default());
-    let unmet = report.conditions.into_iter().filter(|it| !it.passed).map(|it| it.key);
+    let unmet = report.conditions.into_iter().filter(|it| !it.passed).map(|it| {
+        match BOUNDS.iter().find(|&&(name, key, _)| name == scenario.name && key == it.key) {
+            Some(&(.., bound)) if it.value.is_none_or(|value| value > bound) => {
+                format!("{} is {:?}, over its bound of {bound}", it.key, it.value)
+            }
+            _ => it.key,
+        }
+    });
     report.breaches.counts.keys().map(|it| format!("{it:?}")).chain(unmet).collect()
 }
 
