@@ -8,11 +8,12 @@ use murmuration_chain::types::{
 };
 use murmuration_client::{Bookmark, Client, Delivery, Ended, Item, Output, Reading, Start};
 
+use crate::audit::{Audit, Step};
 use crate::context::millis;
 use crate::host::Host;
 use crate::outbox::Outbox;
 use crate::player::{HASHES_KEPT, Player, Secrets, UNNUMBERED};
-use crate::replica::first_version;
+use crate::replica::{Replica, first_version};
 use crate::{GameError, News, Wait};
 
 /// The pause after a call that failed. The client has tried for a while already.
@@ -25,6 +26,8 @@ pub(crate) struct Engine {
     held: Option<Item>,
     time: Duration,
     own_snapshots: VecDeque<Offer>,
+    /// A loaded game of one topic has this, and takes no snapshots.
+    audit: Option<Audit>,
     /// While the game is ready, when it may next publish.
     send_at: Option<Time>,
     calls: BTreeMap<Ticket, u64>,
@@ -51,6 +54,7 @@ impl Engine {
             held: None,
             time: Duration::ZERO,
             own_snapshots: VecDeque::new(),
+            audit: None,
             send_at: None,
             calls: BTreeMap::new(),
             ended: None,
@@ -126,8 +130,13 @@ impl Engine {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<bool, GameError> {
+        match self.audit.as_mut().map_or(Ok(Step::Idle), |it| it.step(&self.player.replica, host))? {
+            Step::Idle => {}
+            Step::Worked => return Ok(true),
+            Step::Differs(position) => self.mend((client, now), position),
+        }
         let item = match self.held.take().map(Reading::Item).or_else(|| client.read(now)) {
-            None => return Ok(false),
+            None => return Ok(self.audit.as_mut().is_some_and(|it| it.begin(client))),
             Some(Reading::Item(Item {
                 delivery: Delivery::Gap(Gap::Lost { through, .. }),
                 ..
@@ -140,7 +149,7 @@ impl Engine {
                 return Ok(true);
             }
             Some(Reading::Snapshot { place, bytes, before }) => {
-                self.player.replica.restore(host, &bytes)?;
+                self.load(host, |it, host| it.restore(host, &bytes))?;
                 self.player.check_loaded(place.position)?;
                 let uncounted = self.player.replica.uncounted();
                 match uncounted.filter(|it| *it + (before.len() as u64) < place.position) {
@@ -162,7 +171,7 @@ impl Engine {
         let replica = &mut self.player.replica;
         let event = if let Delivery::Event(it) = &item.delivery { Some(it) } else { None };
         if !std::mem::replace(&mut self.is_loaded, true) {
-            replica.begin(host, first_version(&replica.world))?;
+            self.load(host, |it, host| it.begin(host, first_version(&it.world)))?;
             self.player.check_loaded(Position(0))?;
         } else if replica.needs_snapshot(millis(item.time), event) {
             self.cross_gap((client, now), self.player.position() + 1);
@@ -177,8 +186,22 @@ impl Engine {
         Ok(true)
     }
 
+    fn load(
+        &mut self,
+        host: &mut dyn Host,
+        load: impl Fn(&mut Replica, &mut dyn Host) -> Result<(), GameError>,
+    ) -> Result<(), GameError> {
+        let own = &mut self.player.replica;
+        load(own, host)?;
+        self.audit = own.topic.is_some().then(|| Audit::new(own, host, load)).transpose()?;
+        Ok(())
+    }
+
     fn apply(&mut self, host: &mut dyn Host, item: &Item) -> Result<(), GameError> {
         self.time = item.time;
+        if let (Some(audit), Delivery::Event(event)) = (&mut self.audit, &item.delivery) {
+            audit.note(millis(item.time), event);
+        }
         if let Some(bytes) = self.player.apply(host, millis(item.time), &item.delivery)? {
             self.player.note_snapshot();
             let snapshot = Snapshot { position: item.place.position, bytes };
@@ -194,6 +217,7 @@ impl Engine {
     fn count(&mut self, item: &Item) {
         if let Delivery::Event(event) = &item.delivery {
             self.player.replica.count(event, item.time);
+            self.audit.iter_mut().for_each(|it| it.copy.count(event, item.time));
         }
     }
 
@@ -203,10 +227,10 @@ impl Engine {
             self.own_snapshots.iter().any(|it| it.position == sealed.position && it != *sealed)
                 || (self.is_loaded && self.player.has_skipped(sealed.position))
         };
-        if let Some(&Offer { position, .. }) = client.sealed_snapshots().iter().find(differs) {
-            let words =
-                format!("this game's state at position {position} differs from the world's");
-            self.go_back((client, now), Wait::Desync, words, position);
+        if self.audit.is_none()
+            && let Some(&Offer { position, .. }) = client.sealed_snapshots().iter().find(differs)
+        {
+            self.mend((client, now), position);
         } else if self.is_loaded && !self.is_ready() && client.status().phase == Phase::Live {
             self.player.become_ready();
             self.send_at = Some(now);
@@ -238,6 +262,11 @@ impl Engine {
         }
     }
 
+    fn mend(&mut self, client: (&mut Client, Time), position: Position) {
+        let words = format!("this game's state at position {position} differs from the world's");
+        self.go_back(client, Wait::Desync, words, position);
+    }
+
     fn cross_gap(&mut self, client: (&mut Client, Time), through: Position) {
         self.go_back(
             client,
@@ -255,7 +284,7 @@ impl Engine {
         at_least: Position,
     ) {
         self.wait(why, words);
-        (self.is_loaded, self.held, self.time, self.own_snapshots) = Default::default();
+        (self.is_loaded, self.held, self.time, self.own_snapshots, self.audit) = Default::default();
         client.restart(now, Start::Snapshot(at_least));
     }
 

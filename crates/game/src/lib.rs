@@ -21,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod accounts;
+mod audit;
 mod bids;
 mod check;
 mod client;

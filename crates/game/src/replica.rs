@@ -38,6 +38,14 @@ pub(crate) fn other_topics() -> GameError {
     )
 }
 
+/// A replica's `passed` and `began`.
+type Progress = (Position, BTreeMap<TimerId, Position>);
+
+/// How far a section's stream had got, and its [contents](Replica::contents).
+pub(crate) fn split_section(section: &[u8]) -> Result<(Progress, &[u8]), GameError> {
+    postcard::take_from_bytes(section).map_err(|_| other_topics())
+}
+
 /// The version that a world begins with: the number at the end of its rules' name, or else 1.
 pub(crate) fn first_version(world: &World) -> u32 {
     world.rules.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0).max(1)
@@ -85,8 +93,7 @@ impl Replica {
         section: &[u8],
     ) -> Result<(), GameError> {
         let rest;
-        ((self.passed, self.began), rest) =
-            postcard::take_from_bytes(section).map_err(|_| other_topics())?;
+        ((self.passed, self.began), rest) = split_section(section)?;
         self.load(host, rest)
     }
 
@@ -95,7 +102,26 @@ impl Replica {
     pub fn section(&self, host: &mut dyn Host) -> Result<Bytes, GameError> {
         let start =
             postcard::to_stdvec(&(self.passed, &self.began)).expect("plain data always encodes");
-        Ok([start, self.record.encode(), host.save()?].concat().into())
+        Ok([start, self.contents(host)?].concat().into())
+    }
+
+    /// Its record and its state, which follow from its topic's events alone.
+    pub fn contents(&self, host: &mut dyn Host) -> Result<Vec<u8>, GameError> {
+        Ok([self.record.encode(), host.save()?].concat())
+    }
+
+    /// Works with the host turned to its further state of this number. The player gets no news of that.
+    pub fn aside<T>(
+        &mut self,
+        host: &mut dyn Host,
+        number: usize,
+        work: impl FnOnce(&mut Self, &mut dyn Host) -> T,
+    ) -> T {
+        host.turn_to(Some(number));
+        let result = work(self, host);
+        host.turn_to(None);
+        self.news.clear();
+        result
     }
 
     fn load(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<(), GameError> {

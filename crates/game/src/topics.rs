@@ -49,10 +49,7 @@ impl OtherTopics {
         let next = |it: &Replica| it.due(u64::MAX).map(|id| (id, topic.clone()));
         next(replica).iter().for_each(|it| _ = self.timers.remove(it));
         replica.passed = self.clock.position;
-        host.turn_to(Some(*place));
-        let result = work(replica, host);
-        host.turn_to(None);
-        replica.news.clear();
+        let result = replica.aside(host, *place, work);
         self.timers.extend(next(replica));
         result
     }

@@ -11,6 +11,7 @@ mod keys;
 mod outbox;
 mod reader;
 mod runs;
+mod sections;
 mod topics;
 mod trust;
 mod whole;
@@ -26,7 +27,7 @@ use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
     HistoryId, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer,
-    Phase, Post, Refused, Round, Ticket, Time,
+    Phase, Position, Post, Refused, Round, Ticket, Time,
 };
 
 use self::connections::{Connections, Needs};
@@ -37,6 +38,7 @@ use self::inbox::Inbox;
 pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
 use self::outbox::Outbox;
 use self::reader::{Hands, Reader, Trouble};
+pub use self::sections::SealedSections;
 use self::trust::Trust;
 use crate::wire::{Hello, MAX_REPLY_BYTES, Object, Reply, Request, Standing, VERSION};
 use crate::{ConnectionId, Link};
@@ -279,6 +281,12 @@ impl Client {
     /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
     pub fn sealed_snapshots(&self) -> &[Offer] {
         self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)
+    }
+
+    /// Its sections of a snapshot that is sealed past a position, if it takes only some topics. The first call has it
+    /// look out for one, and a later call gives it. Such fetches take about 10 kbit/s at the most, on average.
+    pub fn sealed_sections(&mut self, after: Position) -> Option<SealedSections> {
+        self.reader.sealed_sections(after)
     }
 
     /// A number that rises whenever a client that is not live gets nearer to that. To start over does not count.

@@ -3,7 +3,7 @@
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::topics::Topics;
-use murmuration_chain::types::Malformed;
+use murmuration_chain::types::{Malformed, Position};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
@@ -12,7 +12,7 @@ use super::outbox::Outbox;
 use super::topics::SomeTopics;
 use super::trust::Trust;
 use super::whole::Whole;
-use super::{Ended, Fault, Start};
+use super::{Ended, Fault, SealedSections, Start};
 use crate::ConnectionId;
 use crate::wire::{Reply, Standing};
 
@@ -36,6 +36,10 @@ pub(super) trait Reader: Send {
     fn has_place(&self) -> bool;
 
     fn ledger(&self) -> Option<&Ledger>;
+
+    fn sealed_sections(&mut self, _after: Position) -> Option<SealedSections> {
+        None
+    }
 
     /// Drops all that it has fetched. The cursor is the caller's to reset.
     fn restart(&mut self, start: Start);

@@ -4,16 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::topics::{
-    Head, RoundEnd, Sections, SignedHead, Tip, TopicReader, Topics, select_sections,
-};
+use murmuration_chain::topics::{Head, RoundEnd, SignedHead, Tip, TopicReader, Topics};
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, Malformed, Offer, Position, Round};
+use murmuration_chain::types::{CheckpointId, Malformed, Position, Round};
 
 use super::connections::Needs;
 use super::directory::Fault;
 use super::download::{Download, Fetched};
 use super::reader::{Hands, Reader, Trouble};
+use super::sections::{Sampler, SealedSections, SectionFetch};
 use super::{Reading, Start};
 use crate::stream::Moment;
 use crate::stream::bookmark::checksum_of_prefix;
@@ -25,8 +24,7 @@ enum Stage {
     Choosing,
     /// A head will say where the world stands, and which snapshot is sealed.
     AwaitingHead,
-    /// It needs these parts next.
-    FetchingSnapshot(Offer, Download, Vec<u16>),
+    FetchingSnapshot(SectionFetch),
     FetchingTip(CheckpointId),
     /// In place of only its tip, since the outbox wants its keys.
     FetchingCheckpoint(CheckpointId, Download),
@@ -55,12 +53,13 @@ pub(super) struct SomeTopics {
     /// A gateway has shown a head of the trustees whom this round drew.
     sought: Round,
     course: u64,
+    sampler: Sampler,
 }
 
 impl SomeTopics {
     pub fn new(topics: Topics, start: Start) -> Self {
-        let (resume, quiet_through, sought, course) = Default::default();
-        Self { topics, start, stage: Stage::Choosing, resume, quiet_through, sought, course }
+        let (resume, quiet_through, sought, course, sampler) = Default::default();
+        Self { topics, start, stage: Stage::Choosing, resume, quiet_through, sought, course, sampler }
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -117,7 +116,7 @@ impl SomeTopics {
     fn on_first_head(&mut self, hands: &mut Hands, head: Head) -> Result<(), Trouble> {
         match (self.start, head.snapshot) {
             (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
-                self.enter(Stage::FetchingSnapshot(offer, Download::new(offer.hash), vec![0]));
+                self.enter(Stage::FetchingSnapshot(SectionFetch::new(offer)));
             }
             (Start::Snapshot(Position(0)), _) => _ = self.start_at(hands, Position(0)),
             (Start::Snapshot(_), _) => {}
@@ -182,6 +181,7 @@ impl SomeTopics {
         hands.cursor.reach_head(&head, trust)?;
         hands.cursor.hand_out(&mut hands.inbox);
         self.quiet_through = head.end.position;
+        self.sampler.note_head(&head);
         Ok(())
     }
 
@@ -192,17 +192,6 @@ impl SomeTopics {
         };
         self.resume = it.reader.head().map(|_| (it.reader.tip(), it.proved));
         if it.senders.iter().all(|&it| it == from) { Err(Trouble::Liar(from)) } else { Ok(()) }
-    }
-
-    fn on_part(&mut self, hands: &mut Hands) {
-        let Stage::FetchingSnapshot(offer, download, missing) = &mut self.stage else { return };
-        let read = |range| download.read(range).map_err(|parts| *missing = parts).ok();
-        if let Some(topics) = select_sections(offer, &self.topics, read) {
-            let (position, bytes) =
-                (offer.position, Sections { topics, ..Sections::default() }.join());
-            let place = self.start_at(hands, position);
-            hands.inbox.push(Reading::Snapshot { place, bytes, before: Vec::new() });
-        }
     }
 }
 
@@ -215,8 +204,12 @@ impl Reader for SomeTopics {
         None
     }
 
+    fn sealed_sections(&mut self, after: Position) -> Option<SealedSections> {
+        self.sampler.take_after(after)
+    }
+
     fn restart(&mut self, start: Start) {
-        (self.start, self.quiet_through) = (start, Position(0));
+        (self.start, self.quiet_through, self.sampler) = (start, Position(0), Sampler::default());
         self.rewind();
     }
 
@@ -229,10 +222,7 @@ impl Reader for SomeTopics {
             Stage::AwaitingHead => {
                 Needs { follow: Some(Request::Follow(Round(u64::MAX))), ..needs }
             }
-            Stage::FetchingSnapshot(offer, _, parts) => Needs {
-                objects: parts.iter().map(|&it| Object::Snapshot(*offer, it)).collect(),
-                ..needs
-            },
+            Stage::FetchingSnapshot(it) => Needs { objects: it.needs(), ..needs },
             Stage::FetchingTip(id) => Needs { objects: vec![Object::Tip(id.round)], ..needs },
             Stage::FetchingCheckpoint(id, download) => Needs {
                 objects: download.missing().map(|it| Object::Checkpoint(id.round, it)).collect(),
@@ -240,6 +230,7 @@ impl Reader for SomeTopics {
             },
             Stage::Following(it) => Needs {
                 follow: Some(Request::Follow(it.passed + 1)),
+                objects: self.sampler.needs(),
                 head: it.proved,
                 unproved: it.passed,
                 is_waiting: it.reader.head().is_none(),
@@ -250,6 +241,7 @@ impl Reader for SomeTopics {
 
     fn rewind(&mut self) {
         (self.stage, self.resume) = (Stage::Choosing, None);
+        self.sampler.doubt();
     }
 
     fn on_move(&mut self, _: &Standing) {}
@@ -262,7 +254,7 @@ impl Reader for SomeTopics {
     ) -> Result<(), Trouble> {
         let trust = &hands.trust;
         if !matches!(self.stage, Stage::Choosing) {
-            return Ok(());
+            return Ok(self.sampler.choose(hands.cursor.time, standing.snapshot)?);
         } else if trust.pin.round() < std::mem::take(&mut self.sought)
             || trust.trustees.as_ref().is_none_or(|it| it.history < trust.histories.latest())
         {
@@ -338,11 +330,17 @@ impl Reader for SomeTopics {
             }
             (
                 Reply::Object(Object::Snapshot(its, part), Some(bytes)),
-                Stage::FetchingSnapshot(offer, download, _),
-            ) if its == *offer => {
-                let is_new = download.take(part, bytes)?;
-                self.on_part(hands);
+                Stage::FetchingSnapshot(fetch),
+            ) if its == fetch.offer => {
+                let (is_new, sections) = fetch.take(&self.topics, (part, bytes))?;
+                if let Some(bytes) = sections {
+                    let place = self.start_at(hands, its.position);
+                    hands.inbox.push(Reading::Snapshot { place, bytes, before: Vec::new() });
+                }
                 return Ok(is_new);
+            }
+            (Reply::Object(Object::Snapshot(offer, part), bytes), Stage::Following(_)) => {
+                return Ok(self.sampler.take(&self.topics, (offer, part, bytes))?);
             }
             (Reply::Object(Object::Snapshot(..), None), Stage::FetchingSnapshot(..))
             | (Reply::Lacks(_), Stage::Following(_)) => {

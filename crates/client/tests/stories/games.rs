@@ -37,8 +37,7 @@ fn a_page_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "the page is not told")]
-fn known_issue_a_page_of_one_topic_that_has_drifted_is_not_told() {
+fn a_page_of_one_topic_that_has_drifted_is_told() {
     let mut town = Town::of(2);
     let page = town.join_for_ore(Start::Snapshot(Position(0)));
     drift(town, page, r#"[1, 1, "ore", ["ore"]]"#);

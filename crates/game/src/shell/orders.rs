@@ -9,7 +9,7 @@
 //! | `["undo"]` | Undoes all guesses | Nothing |
 //!
 //! In a game with topics, a member's other topics have the copies from 2 on, by their places among the game's topics.
-//! `["save", COPY]` asks for one of those.
+//! A client's copy 2 is for its [audit](crate::audit). `["save", COPY]` asks for one of those.
 //!
 //! `CALL` is the JSON of a move or a timer, or else null. `CONTEXT` is `[account, player, now, position, revealed]`.
 
@@ -139,7 +139,6 @@ impl Host for Remote<'_, '_> {
         self.versions[0]..=self.versions[1]
     }
 
-    #[cfg(feature = "member")]
     fn turn_to(&mut self, place: Option<usize>) {
         self.copy = place.map_or(0, |it| it + 2);
     }
