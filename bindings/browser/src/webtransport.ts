@@ -6,34 +6,48 @@
 
 import type { Pipe, Receive } from "./dial.js";
 
-/** The pause after each failure in a row. It is longer for an address that fails while others work. */
-const PAUSES_S = { inOutage: [1, 3, 6, 12, 20], alone: [4, 16, 60, 120] };
+/**
+ * The pause after each failure in a row. The gateway that was heard last has pauses of its own, and all others share
+ * theirs, or else five dead gateways would count five times. Those are longer while the page still hears a gateway.
+ */
+const PAUSES_S = { one: [1, 3, 8, 20], several: [1, 2, 4, 12, 30], whileServed: [4, 16, 60, 120] };
 /** A gateway speaks every 0.4 s. */
 const SILENCE_MS = 1500;
+const MEMORY_MS = 300_000;
+/** A client asks for each of its dead gateways at least this often. */
+const REDIAL_MS = 6000;
 
-const failures = new Map<string, { count: number; first: number; last: number }>();
+/** When each address has failed, since it last worked. */
+const failures = new Map<string, number[]>();
 const unclaimed = new Map<string, WebTransport>();
-let lastHeard = -Infinity;
+const opening = new Set<string>();
+const lastHeard = { url: "", at: -Infinity };
 
 export function mayDial(url: string): boolean {
-  const [failure, now] = [failures.get(url), performance.now()];
-  if (!failure || unclaimed.has(url)) return true;
-  const [failedAlone, isOutage] = [failure.first + SILENCE_MS < lastHeard, now - lastHeard > SILENCE_MS];
-  // The page has lost its other gateways since, so this one gets a try at once.
-  if (failedAlone && isOutage && failure.last < lastHeard) return true;
-  const pauses = failedAlone && !isOutage ? PAUSES_S.alone : PAUSES_S.inOutage;
-  return now - failure.last >= 1000 * pauses[Math.min(failure.count, pauses.length) - 1];
+  if (!failures.has(url) || unclaimed.has(url)) return true;
+  const [now, isLastHeard] = [performance.now(), url === lastHeard.url];
+  const group = isLastHeard ? [url] : [...failures.keys()].filter((it) => it !== lastHeard.url);
+  if (group.some((it) => opening.has(it))) return false;
+  const times = group.flatMap((it) => failures.get(it)!).filter((it) => now - it < MEMORY_MS);
+  const [last, isOutage] = [Math.max(...times), now - lastHeard.at > SILENCE_MS];
+  // A page that has just lost its gateway gets a try at once.
+  if (times.length === 0 || (isOutage && last < lastHeard.at)) return true;
+  const inOutage = group.length === 1 ? PAUSES_S.one : PAUSES_S.several;
+  const pauses = isOutage || isLastHeard ? inOutage : PAUSES_S.whileServed;
+  // The one that failed last lets the rest of its group go first.
+  const deferenceMs = group.length > 1 && failures.get(url)!.includes(last) ? REDIAL_MS : 0;
+  return now - last >= 1000 * pauses[Math.min(times.length, pauses.length) - 1] + deferenceMs;
 }
 
 function open(url: string, hashes: number[][]): WebTransport {
   const serverCertificateHashes = hashes.map((it) => ({ algorithm: "sha-256", value: new Uint8Array(it) }));
   const transport = new WebTransport(url, { serverCertificateHashes });
   const noteFailure = (): void => {
-    const last = performance.now();
-    const { count = 0, first = last } = failures.get(url) ?? {};
-    failures.set(url, { count: count + 1, first, last });
+    const now = performance.now();
+    failures.set(url, [...(failures.get(url) ?? []).filter((it) => now - it < MEMORY_MS), now]);
   };
-  transport.ready.then(() => failures.delete(url), noteFailure);
+  opening.add(url);
+  transport.ready.then(() => failures.delete(url), noteFailure).then(() => opening.delete(url));
   transport.closed.catch(() => {}).then(() => unclaimed.get(url) === transport && unclaimed.delete(url));
   return transport;
 }
@@ -49,7 +63,7 @@ export function byWebTransport(url: string, hashes: number[][], receive: Receive
     const { value: stream } = await transport.incomingBidirectionalStreams.getReader().read();
     const reader = stream.readable.getReader();
     writer = stream.writable.getWriter();
-    for (let next; !(next = await reader.read()).done; receive(next.value)) lastHeard = performance.now();
+    for (let next; !(next = await reader.read()).done; receive(next.value)) Object.assign(lastHeard, { url, at: performance.now() });
   };
   read()
     .catch(() => {})

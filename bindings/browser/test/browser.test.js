@@ -150,6 +150,41 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
     }
   });
 
+  it("a page of one topic is told of a desync if its rules or its state differ, and not otherwise", async () => {
+    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    const host = new node.Session(await node.Peer.start(options), islands(node));
+    try {
+      const link = await host.until(() => host.isReady).then(() => host.peer.link());
+      const play = async (bugs) => {
+        const page = await chromium.tab();
+        await page.evaluate(async ([link, bugs]) => {
+          class Build extends (await import("/market.js")).islands(m) {
+            claim(ctx, plot) {
+              super.claim(ctx, plot);
+              if (bugs-- > 0) this.coins[ctx.account] += 1;
+            }
+          }
+          [globalThis.game, globalThis.news] = [new m.Session(await m.Client.join(link, { topics: ["south"] }), Build), []];
+          await game.on("news", (it) => news.push(it.cause ?? it.type)).until(() => game.isReady);
+        }, [link, bugs]);
+        return page;
+      };
+      const [sound, once, always] = [await play(0), await play(1), await play(1e9)];
+      const isTold = (page) => page.evaluate(() => news.includes("desync") && game.isReady);
+      await sound.evaluate(() => Promise.all([game.moves.claim(0), game.moves.auction(0)]).then(() => game.commit("0", 30)));
+      await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
+      await sound.evaluate(() => game.moves.claim(1));
+      await until(async () => (await isTold(once)) && isTold(always));
+      await sound.evaluate(() => game.moves.claim(2));
+      const state = (page) => page.evaluate(() => game.until(() => game.state.notes.length === 7).then(() => JSON.stringify(game.state.coins)));
+      assert.equal(await state(once), await state(sound));
+      assert.equal(await isTold(sound), false);
+    } finally {
+      host.close();
+      await host.peer.stop();
+    }
+  });
+
   it("a bad link or option is named at once", async () => {
     const [{ printed }] = await world([[]]);
     const page = await chromium.tab();

@@ -162,7 +162,6 @@ static class States
             Check(game.State.Shown == 0, "a change outside a rule is undone");
             game.RuleFailed += error => { throw error; };
             game.Play("Fail");
-            game.Flush();
             Fails(() => { while (game.Unsettled > 0) Frame(game); }, "planted");
             Check(game.Update().Any(it => it.Type == "settled"), "the news outlasts a handler that throws");
         }

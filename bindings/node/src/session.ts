@@ -102,11 +102,6 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
     this.#ask("call", { commit: [name, adopt(value)] });
   }
 
-  /** Blocks until every move so far is on the disk, so that not even a power cut loses it. A page cannot, and gets false. */
-  flush(): boolean {
-    return this.#ask("call", "flush");
-  }
-
   /** Has the whole world play by this game's newest rules, given the path of the owner's key. */
   activate(ownerKey: string): Promise<Outcome> {
     return this.#post({ activate: ownerKey });

@@ -137,7 +137,6 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     const program = `import { Game, Peer, Session } from "${INDEX}";
       const game = new Session(await Peer.start(${JSON.stringify({ dataDir: at("ann"), listen, host: { roundMs: 20, voters: ["host"] } })}), ${Bank});
       for (let coins = 0; coins < 20; coins++) game.moves.pay(coins);
-      if (!game.flush()) process.exit(1);
       game.on("news", (news) => news.type === "settled" && process.exit(game.close()));`;
     assert.deepEqual(await once(run(program), "exit"), [0, null]);
     await using game = new Session(await host(at("ann")), Bank);

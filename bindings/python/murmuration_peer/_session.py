@@ -125,10 +125,6 @@ class Session(Generic[G]):
         """Commits this player to a secret value in the open showdown of that name."""
         self._ask("call", {"commit": [name, value]})
 
-    def flush(self) -> None:
-        """Waits until every move so far is on the disk, so that not even a power cut loses it."""
-        self._ask("call", "flush")
-
     def activate(self, owner_key: Path) -> Move:
         """Has the whole world play by this game's newest rules, given the owner's key file."""
         with signals_held():

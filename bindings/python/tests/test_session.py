@@ -169,7 +169,6 @@ def test_an_outcome_waits_until_the_game_has_had_it(
         game = Session(peer, Bank)
         for coins in range(20):
             game.moves.pay(coins)
-        game.flush()
         game.wait_until(lambda: game.unsettled == 0, 120)
         for news in game:
             heard += news.value[1:] if news.type == "settled" else []

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::params::WINDOW;
 pub use crate::types::Void;
-use crate::types::codec::pack;
+use crate::types::codec::{pack, prefix};
 use crate::types::{
     Certificate, Founding, Hash, HistoryId, Identity, MAX_PAYLOAD_BYTES, Malformed, PeerId, Post,
     Round, Signature, Topic,
@@ -43,12 +43,22 @@ impl Key {
 pub struct Terms {
     pub history: HistoryId,
     pub key: Key,
-    /// It counts only after the client's event with this key.
+    /// It counts only after the client's event with this key, or with this [alias](Self::alias).
     pub follows: Option<Key>,
     /// The first round that may deliver it. A retry keeps that of the first try, unless that is known to have failed.
     pub from: Round,
     /// The last.
     pub until: Round,
+}
+
+impl Terms {
+    /// A second key under which the ledger remembers the event, from version 2 on. Another run of the same client may
+    /// deliver a chosen key out of turn, but this one also shows that the event's forerunner is delivered.
+    pub fn alias(&self) -> Option<Key> {
+        let follows = self.follows.filter(|_| matches!(self.key, Key::Chosen(_)))?;
+        let hash = blake3::hash(&pack(&("alias", self.key, follows)));
+        Some(Key::Fresh(u64::from_le_bytes(prefix(hash.as_bytes()))))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,15 +3,21 @@
 //! It remembers the latest events that it has delivered, up to a fixed number, and its *horizon*: the last round
 //! of which it has forgotten any. An event counts only if it is not remembered and its first round is past the
 //! horizon. An earlier copy was delivered in that round or later, so no event counts twice.
+//!
+//! A retry from another device does not know its first round. So from version 2 on, a chosen key that is forgotten
+//! within its life stays *spent* for the rest of that.
+
+mod spent;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::spent::SpentKeys;
 use crate::client_event::{Key, LIFE_ROUNDS};
 use crate::types::codec::prefix;
-use crate::types::{Event, EventId, PeerId, Position, Receipt, Round, Timestamp};
+use crate::types::{Event, EventId, LedgerVersion, PeerId, Position, Receipt, Round, Timestamp};
 
 /// How many events are remembered for each kind of key.
 pub const ROOM: usize = 1 << 16;
@@ -84,14 +90,13 @@ impl Memory {
         newest.last = now;
     }
 
-    fn forget(&mut self, time: u64, life: u64) {
-        while let all = self.len()
-            && let Some(old) = self.generations.pop_front_if(|it| {
-                all - it.entries.len() >= ROOM || time.saturating_sub(it.last.1) > life
-            })
-        {
-            self.horizon = old.last.0;
-        }
+    /// Forgets the oldest generation, if that is due.
+    fn forget(&mut self, time: u64, life: u64) -> Option<Arc<Generation>> {
+        let all = self.len();
+        let old = self.generations.pop_front_if(|it| {
+            all - it.entries.len() >= ROOM || time.saturating_sub(it.last.1) > life
+        });
+        old.inspect(|it| self.horizon = it.last.0)
     }
 }
 
@@ -101,6 +106,9 @@ pub struct Clients {
     memories: [Memory; 2],
     /// The bytes by which clients are ahead of a publisher's rate. Few can be, in a world of bounded capacity.
     excess: BTreeMap<PeerId, u64>,
+    /// From version 2.
+    #[serde(skip)]
+    pub(crate) spent: SpentKeys,
 }
 
 impl Clients {
@@ -118,9 +126,20 @@ impl Clients {
         self.memories[kind(key)].horizon < from.max(Round(1))
     }
 
+    /// Whether this key of a client's is still honoured, although its event is forgotten.
+    pub fn is_spent(&self, client: PeerId, key: Key) -> bool {
+        matches!(key, Key::Chosen(_)) && self.spent.contains(name(client, key))
+    }
+
+    /// Whether it could honour another such key.
+    pub(crate) fn has_room_for(&self, key: Key) -> bool {
+        matches!(key, Key::Fresh(_)) || !self.spent.is_full()
+    }
+
     /// About what it takes of a checkpoint.
     pub(crate) fn bytes(&self) -> u64 {
-        self.memories.iter().map(|it| (it.len() * ENTRY_BYTES) as u64).sum()
+        let entries: usize = self.memories.iter().map(Memory::len).sum();
+        (entries * ENTRY_BYTES) as u64 + self.spent.bytes()
     }
 
     /// Charges a client for an event, unless that would put it `most` bytes ahead of its rate.
@@ -144,10 +163,15 @@ impl Clients {
     }
 
     /// Ends a round at this world time. Each client has earned `rate` bytes.
-    pub(crate) fn pass_round(&mut self, time: u64, life: u64, rate: u64) {
-        for (memory, life) in self.memories.iter_mut().zip([LIFE_ROUNDS, life]) {
-            memory.forget(time, life);
+    pub(crate) fn pass_round(&mut self, time: u64, life: u64, rate: u64, version: LedgerVersion) {
+        let [fresh, chosen] = &mut self.memories;
+        while fresh.forget(time, LIFE_ROUNDS).is_some() {}
+        while let Some(old) = chosen.forget(time, life) {
+            if version >= LedgerVersion::V2 {
+                self.spent.add(old.entries.iter().map(|it| it.name), old.last.1, life);
+            }
         }
+        self.spent.forget(time, life);
         self.excess.retain(|_, bytes| {
             *bytes = bytes.saturating_sub(rate);
             *bytes > 0
@@ -170,7 +194,7 @@ mod tests {
                 EventId { timestamp: Timestamp(0), broadcaster: stranger(number), sequence: 0 };
             let event = Event { position: Position(number), id, topic: None, payload: "".into() };
             clients.add(&event, key, (round(number), round(number).0), 6000);
-            clients.pass_round(round(number).0, 6000, 1);
+            clients.pass_round(round(number).0, 6000, 1, LedgerVersion::V1);
         }
         assert!(pack(&clients).len() < ROOM * ENTRY_BYTES);
         for number in 0..100_000 {

@@ -38,6 +38,7 @@ use crate::keys::RecentKeys;
 use crate::numbering::Numbering;
 use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
 use crate::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelSet, Scope};
+use crate::receipts::ReceiptChecksums;
 use crate::recovery::{Countersigned, Enacted, OWNER};
 use crate::roster::{FalseKey, Member, Roster};
 use crate::shares::Shares;
@@ -103,6 +104,8 @@ pub struct Ledger {
     pub shares: Shares,
     pub keys: RecentKeys,
     pub clients: Clients,
+    /// From version 2.
+    pub receipt_checksums: ReceiptChecksums,
     pub topics: TopicChain,
     pub snapshots: Snapshots,
     /// Every recovery in this history, oldest first.

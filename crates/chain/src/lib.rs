@@ -49,6 +49,7 @@ mod numbering;
 pub mod params;
 pub mod parcel;
 pub mod proof;
+pub mod receipts;
 pub mod recovery;
 pub mod roster;
 pub mod shares;

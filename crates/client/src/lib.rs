@@ -31,7 +31,8 @@ pub mod wire;
 
 pub use address::{Address, BadAddress};
 pub use client::{
-    Client, Config, Ended, Fault, Item, NotTaken, Output, Reading, Receipt, SealedSections, Start, Status,
+    Client, Config, Ended, Fault, Item, NotTaken, Output, Reading, Receipt, SealedSections, Start,
+    Status,
 };
 pub use gateway::Gateway;
 pub use link::{Link, LinkError, Pass};

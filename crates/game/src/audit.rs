@@ -20,6 +20,8 @@ const MOST_BYTES: usize = 16 << 20;
 
 pub(crate) struct Audit {
     pub copy: Replica,
+    /// Its topic's place among the game's.
+    place: usize,
     /// The events that the copy has yet to play, with their times in milliseconds.
     events: VecDeque<(u64, Event)>,
     bytes: usize,
@@ -48,13 +50,13 @@ fn size(event: &Event) -> usize {
 impl Audit {
     /// Starts a copy with the same `load` that has just started the player's `own`.
     pub fn new(
-        own: &Replica,
+        (own, place): (&Replica, usize),
         host: &mut dyn Host,
         load: impl FnOnce(&mut Replica, &mut dyn Host) -> Result<(), GameError>,
     ) -> Result<Self, GameError> {
         let copy = Replica { topic: own.topic.clone(), ..Replica::new(own.world.clone()) };
         let mut audit =
-            Self { copy, events: VecDeque::new(), bytes: 0, after: own.passed, goal: None };
+            Self { copy, place, events: VecDeque::new(), bytes: 0, after: own.passed, goal: None };
         audit.with_copy(host, load).map(|()| audit)
     }
 
@@ -63,7 +65,7 @@ impl Audit {
         host: &mut dyn Host,
         work: impl FnOnce(&mut Replica, &mut dyn Host) -> T,
     ) -> T {
-        self.copy.aside(host, 0, work)
+        self.copy.aside(host, self.place, work)
     }
 
     /// The player's game has played this event.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use murmuration_chain::types::{
     Gap, Identity, Manifest, Offer, Phase, Position, Snapshot, Ticket, Time, Topic,
 };
+use murmuration_client::stream::bookmark::checksum_of_gap;
 use murmuration_client::{Bookmark, Client, Delivery, Ended, Item, Output, Reading, Start};
 
 use crate::audit::{Audit, Step};
@@ -28,6 +29,7 @@ pub(crate) struct Engine {
     own_snapshots: VecDeque<Offer>,
     /// A loaded game of one topic has this, and takes no snapshots.
     audit: Option<Audit>,
+    topics_place: Option<usize>,
     /// While the game is ready, when it may next publish.
     send_at: Option<Time>,
     calls: BTreeMap<Ticket, u64>,
@@ -39,7 +41,7 @@ impl Engine {
     pub fn new(
         client: &Client,
         identity: &Identity,
-        topic: Option<Topic>,
+        (topic, topics): (Option<Topic>, Vec<Topic>),
         outbox: Outbox,
         seed: [u8; 32],
     ) -> Self {
@@ -49,6 +51,7 @@ impl Engine {
         let lasting = blake3::derive_key("murmuration commitment", signature.0.as_flattened());
         let secrets = Secrets { lasting, random: seed };
         Self {
+            topics_place: topics.iter().position(|it| Some(it) == topic.as_ref()),
             player: Player::new((&client.link().world, topic), me, secrets, outbox),
             is_loaded: false,
             held: None,
@@ -130,7 +133,11 @@ impl Engine {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<bool, GameError> {
-        match self.audit.as_mut().map_or(Ok(Step::Idle), |it| it.step(&self.player.replica, host))? {
+        match self
+            .audit
+            .as_mut()
+            .map_or(Ok(Step::Idle), |it| it.step(&self.player.replica, host))?
+        {
             Step::Idle => {}
             Step::Worked => return Ok(true),
             Step::Differs(position) => self.mend((client, now), position),
@@ -153,8 +160,11 @@ impl Engine {
                 self.player.check_loaded(place.position)?;
                 let uncounted = self.player.replica.uncounted();
                 match uncounted.filter(|it| *it + (before.len() as u64) < place.position) {
-                    Some(position) => client
-                        .restart(now, Start::After(Bookmark { position, checksum: None, ..place })),
+                    Some(position) => {
+                        // The game has had no event up to there, as after a gap.
+                        let checksum = Some(checksum_of_gap(position));
+                        client.restart(now, Start::After(Bookmark { position, checksum, ..place }))
+                    }
                     None => uncounted.iter().flat_map(|_| &before).for_each(|it| self.count(it)),
                 }
                 self.is_loaded = true;
@@ -193,7 +203,7 @@ impl Engine {
     ) -> Result<(), GameError> {
         let own = &mut self.player.replica;
         load(own, host)?;
-        self.audit = own.topic.is_some().then(|| Audit::new(own, host, load)).transpose()?;
+        self.audit = self.topics_place.map(|it| Audit::new((own, it), host, load)).transpose()?;
         Ok(())
     }
 

@@ -35,7 +35,7 @@ pub enum Refusal {
 pub(crate) trait Host {
     fn versions(&self) -> RangeInclusive<u32>;
 
-    /// Has `load`, `save` and `run` use the further state with this number, or else the player's own.
+    /// Has `load`, `save` and `run` use the state of the topic with this place among the game's, or else the player's own.
     fn turn_to(&mut self, _place: Option<usize>) {
         unreachable!("only a game in a shell has topics")
     }

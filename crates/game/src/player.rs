@@ -295,7 +295,7 @@ impl Player {
     /// Checks that the snapshot which was just loaded is of the position that it was offered for.
     pub fn check_loaded(&mut self, position: Position) -> Result<(), GameError> {
         self.prediction.expire();
-        self.snapshots = [position].into();
+        (self.snapshots, self.outbox.judged_at) = ([position].into(), None);
         let other = || GameError::Broken("was given a snapshot of another position".into());
         (position == self.position()).then_some(()).ok_or_else(other)
     }

@@ -110,14 +110,14 @@ impl Replica {
         Ok([self.record.encode(), host.save()?].concat())
     }
 
-    /// Works with the host turned to its further state of this number. The player gets no news of that.
+    /// Works with the host turned to the topic with this place among the game's. The player gets no news of that.
     pub fn aside<T>(
         &mut self,
         host: &mut dyn Host,
-        number: usize,
+        place: usize,
         work: impl FnOnce(&mut Self, &mut dyn Host) -> T,
     ) -> T {
-        host.turn_to(Some(number));
+        host.turn_to(Some(place));
         let result = work(self, host);
         host.turn_to(None);
         self.news.clear();

@@ -50,15 +50,10 @@ impl<G: Versions> Session<G> {
         self.engine.show_tentative(is_wanted);
     }
 
-    /// Puts a move in the outbox, and returns at once. It will have exactly one turn, after this player's
-    /// earlier moves, and [`News::Settled`] then says whether the rules took it.
+    /// Puts a move in the outbox, and waits only for the disk. It will have exactly one turn, after this
+    /// player's earlier moves, and [`News::Settled`] then says whether the rules took it.
     pub fn play(&mut self, action: &G::Move) -> Result<MoveId, GameError> {
         self.engine.play(serde_json::to_vec(action).map_err(GameError::bad_request)?.into())
-    }
-
-    /// Waits until every move and commitment so far is on the disk, so that not even a power cut loses it.
-    pub fn flush(&mut self) -> Result<(), GameError> {
-        self.engine.player.outbox.rewrite()
     }
 
     /// Commits this player to a secret `value` in the open [showdown](crate::Context::showdown) of that name.

@@ -194,7 +194,7 @@ fn a_snapshot_of_the_second_edition_is_pinned() {
     }
     let snapshot = room.0.snapshot();
     assert!(snapshot.starts_with(b"murmuration game 1\n\xff\xff\xff\xff\x0f"));
-    assert_eq!((snapshot.len(), crc32fast::hash(&snapshot)), (430, 2_665_742_788));
+    assert_eq!((snapshot.len(), crc32fast::hash(&snapshot)), (431, 890_133_404));
 }
 
 #[test]

@@ -19,8 +19,11 @@ pub(crate) const LAP: u64 = 1 << 40;
 pub(crate) const WINDOW: usize = 4096;
 /// Only a player's latest refusals keep their reasons, so that nobody can bloat the snapshots.
 const REASONS_KEPT: usize = 16;
-/// How many later sessions a move can wait through in a closed outbox. A guess: each takes about 25 bytes.
-pub(crate) const RUNS_KEPT: usize = 16;
+/// How many later sessions a move can wait through in a closed outbox. Each takes about 8 bytes, so 10,000 players
+/// can fill a tenth of the largest snapshot.
+pub(crate) const RUNS_KEPT: usize = 256;
+/// Only so many of those keep their outcomes. A guess: each takes about 25 bytes.
+const RUNS_WITH_OUTCOMES: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Turns {
@@ -47,6 +50,8 @@ pub(crate) struct Runs {
     earlier: VecDeque<(u64, Outcomes)>,
     /// That distance for the latest run.
     length: u64,
+    /// The runs before all those, each as that distance and its last number.
+    bare: VecDeque<(u64, u64)>,
 }
 
 /// What has become of a move.
@@ -86,10 +91,13 @@ impl Turns {
             ended.forget_before(latest.last.saturating_sub(runs.length));
             runs.earlier.push_back((std::mem::take(&mut runs.length), ended));
         }
-        if runs.earlier.len() > RUNS_KEPT
-            && let Some((_, oldest)) = runs.earlier.pop_front()
+        if runs.earlier.len() > RUNS_WITH_OUTCOMES {
+            runs.bare.extend(runs.earlier.pop_front().map(|(length, run)| (length, run.last)));
+        }
+        if runs.bare.len() > RUNS_KEPT - RUNS_WITH_OUTCOMES
+            && let Some((_, last)) = runs.bare.pop_front()
         {
-            runs.horizon = runs.horizon.max(oldest.last);
+            runs.horizon = runs.horizon.max(last);
         }
         latest.last = turn.number;
         latest.forget_before(turn.unsettled);
@@ -113,27 +121,36 @@ impl Turns {
         let (Outcomes { last, known_from, .. }, most) = (&self.latest, WINDOW as u64 - 1);
         let length = last.saturating_sub(*known_from);
         self.runs = if length <= most {
-            Runs { horizon: known_from.saturating_sub(1), earlier: VecDeque::new(), length }
+            Runs { horizon: known_from.saturating_sub(1), length, ..Runs::default() }
         } else {
             // An outbox of the first format had several runs on their way, of which these are the outer two.
             let first = Outcomes { last: known_from + most, ..self.latest.clone() };
-            Runs { horizon: *last, earlier: [(most, first)].into(), length: most }
+            Runs {
+                horizon: *last,
+                earlier: [(most, first)].into(),
+                length: most,
+                ..Runs::default()
+            }
         };
     }
 
-    /// The fate of a move that has had no turn under a number before this one.
+    /// The fate of the move that has this number now. Its earlier laps count too, since it may have left those in a
+    /// history that the owner has given up.
     pub fn fate(&self, number: u64) -> Fate {
-        if number > self.last() {
-            return Fate::Open;
-        }
-        let earlier = self.runs.earlier.iter().map(|(length, run)| (*length, run));
-        for (length, run) in earlier.chain([(self.runs.length, &self.latest)]) {
-            let before = run.last.saturating_sub(length).saturating_sub(1);
-            if let Some(number) = lap_past(number, before).filter(|it| *it <= run.last) {
-                return Fate::Settled(number, run.of(number));
+        let Runs { earlier, length, bare, .. } = &self.runs;
+        let known = earlier.iter().map(|it| (it.0, &it.1)).chain([(*length, &self.latest)]);
+        let known = known.map(|(length, run)| (length, run.last, Some(run)));
+        for (length, last, run) in bare.iter().map(|it| (it.0, it.1, None)).chain(known) {
+            let before = last.saturating_sub(length).saturating_sub(1);
+            if let Some(number) = lap_past(number % LAP, before).filter(|it| *it <= last) {
+                return Fate::Settled(number, run.map_or(Outcome::Forgotten, |it| it.of(number)));
             }
         }
-        if number > self.runs.horizon { Fate::Overtaken } else { Fate::Unknown }
+        match number {
+            _ if number > self.last() => Fate::Open,
+            _ if number > self.runs.horizon => Fate::Overtaken,
+            _ => Fate::Unknown,
+        }
     }
 }
 

@@ -103,9 +103,6 @@ namespace Murmuration.Games
         /// <summary>Commits this player to a secret value in the open showdown of that name.</summary>
         public void Commit(string name, object value = null) => Ask("call", new { commit = new[] { name, value } });
 
-        /// <summary>Blocks until every move so far is on the disk, so that not even a power cut loses it.</summary>
-        public void Flush() => Ask("call", "flush");
-
         /// <summary>Has the whole world play by this game's newest rules, given the path of the owner's key.</summary>
         public Task<Outcome> Activate(string ownerKey) => Post(new { activate = ownerKey });
 

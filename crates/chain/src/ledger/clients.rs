@@ -35,6 +35,7 @@ impl Ledger {
         unless(self.roster.find(event.client).is_none(), Void::Member)?;
         self.gate.admits_client(event.client, event.certificate.map(|it| it.validity))?;
         unless(self.clients.remembers(key, from), Void::Forgotten)?;
+        unless(!self.clients.is_spent(event.client, key), Void::Forgotten)?;
         let is_open = from <= self.head + WINDOW && self.head < until;
         unless(history == self.history() && is_open, Void::Expired)
     }
@@ -76,8 +77,12 @@ impl Ledger {
             && self.clients.receipt(client, key).is_none()
             && (follows.is_some_and(|it| new.contains(&name(client, it)))
                 || self.is_in_turn(event))
+            && self.clients.has_room_for(key)
             && self.clients.charge(client, event.bytes.len() as u64, self.limits.usage())
             && new.insert(own);
+        if counts && self.version() >= LedgerVersion::V2 {
+            new.extend(event.terms.alias().map(|it| name(client, it)));
+        }
         if let Some(certificate) = event.certificate.filter(|_| counts)
             && self.version() >= LedgerVersion::V2
         {
@@ -88,17 +93,32 @@ impl Ledger {
 
     /// Remembers the keys of a block's events, of which the `carried` ones are clients'.
     pub(super) fn remember_keys(&mut self, block: &Block, carried: &[Carried]) {
-        let mut keys = BTreeMap::<PeerId, VecDeque<Key>>::new();
+        let mut keys = BTreeMap::<PeerId, VecDeque<Terms>>::new();
         for Carried { event, .. } in carried {
-            keys.entry(event.client).or_default().push_back(event.terms.key);
+            keys.entry(event.client).or_default().push_back(event.terms);
         }
         self.keys.add(block, |publisher| !keys.contains_key(publisher));
         let life = self.keys.life();
-        for event in block.events() {
-            if let Some(key) = keys.get_mut(&event.id.broadcaster).and_then(VecDeque::pop_front) {
-                self.clients.add(event, key, (self.head, self.time), life);
+        let (now, is_v2) = ((self.head, self.time), self.version() >= LedgerVersion::V2);
+        let mut has_chosen_key = false;
+        for (event, key) in block.events().iter().zip(block.keys.iter()) {
+            let terms = keys.get_mut(&event.id.broadcaster).and_then(VecDeque::pop_front);
+            has_chosen_key |= terms.map_or(key.is_some(), |it| matches!(it.key, Key::Chosen(_)));
+            let alias = terms.filter(|_| is_v2).and_then(|it| it.alias());
+            for key in terms.map(|it| it.key).into_iter().chain(alias) {
+                self.clients.add(event, key, now, life);
             }
         }
-        self.clients.pass_round(self.time, life, self.limits.bytes_per_round.into());
+        self.clients.pass_round(
+            self.time,
+            life,
+            self.limits.bytes_per_round.into(),
+            self.version(),
+        );
+        if has_chosen_key && is_v2 {
+            self.receipt_checksums.add(block);
+        }
+        // Keys are forgotten in batches, and so a little late.
+        self.receipt_checksums.forget_before(self.time.saturating_sub(life + life / 8));
     }
 }

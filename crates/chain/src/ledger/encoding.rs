@@ -7,6 +7,7 @@
 //! | The fields that each later version adds | From that version on |
 //! | The gate's calendar | In a certified world, from version 1 on |
 //! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
+//! | The clients' spent keys, and the receipts' checksums | With the part before, from version 2 on. These count as some of that |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
@@ -49,6 +50,7 @@ macro_rules! layout {
                 world,
                 clients: Default::default(),
                 topics: Default::default(),
+                receipt_checksums: Default::default(),
                 base: Hash::default(),
             };
             $(if ledger.version() >= LedgerVersion::$version {
@@ -87,7 +89,9 @@ impl Ledger {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let mut out = out.serialize_tuple(ELEMENTS)?;
-        let has_clients = self.clients != Default::default() || self.topics != Default::default();
+        let has_clients = self.clients != Default::default()
+            || self.topics != Default::default()
+            || self.receipt_checksums != Default::default();
         if self.versions != Versions::new(LedgerVersion::V0) {
             out.serialize_element(if has_clients { &CLIENTS_MARK } else { &MARK })?;
             out.serialize_element(&self.versions)?;
@@ -99,6 +103,9 @@ impl Serialize for Ledger {
         }
         if has_clients {
             out.serialize_element(&(&self.clients, self.topics))?;
+        }
+        if has_clients && self.version() >= LedgerVersion::V2 {
+            out.serialize_element(&(&self.clients.spent, &self.receipt_checksums))?;
         }
         out.end()
     }
@@ -131,6 +138,9 @@ impl<'de> Visitor<'de> for Decoder {
         }
         if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V1 {
             (ledger.clients, ledger.topics) = next(&mut input)?;
+        }
+        if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V2 {
+            (ledger.clients.spent, ledger.receipt_checksums) = next(&mut input)?;
         }
         Ok(ledger)
     }

@@ -63,6 +63,7 @@ impl Ledger {
             shares: Shares::default(),
             keys: RecentKeys::new(world),
             clients: Clients::default(),
+            receipt_checksums: Default::default(),
             topics: TopicChain::default(),
             snapshots: Snapshots::default(),
             recoveries: Arc::default(),

@@ -58,6 +58,7 @@ impl Args {
             let link = link.context(
                 "this peer knows of no gateway; start it, or another member, with --gateway",
             )?;
+            let link = Link { history: Some(client.status().await?.history), ..link };
             output.print(&link.to_string(), &link)?;
         } else if self.checkpoint {
             let checkpoint =

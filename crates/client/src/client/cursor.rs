@@ -8,10 +8,12 @@ use std::time::Duration;
 use murmuration_chain::histories::{Histories, Lineage};
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::topics::{Head, RoundEnd, Topics};
+use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Gap, Position, Round};
 
 use super::inbox::Inbox;
 use super::reader::Trouble;
+use super::trail::Trail;
 use super::trust::Trust;
 use super::{Ended, Item, Reading};
 use crate::stream::Moment;
@@ -41,6 +43,12 @@ pub(super) struct Cursor {
     round_ms: u32,
     topics: Option<Topics>,
     anchor: Option<Anchor>,
+    /// The game has given a place with no checksum, and no ledger has yet shown that only one run has reached that.
+    is_bare: bool,
+    /// The rounds whose times it has handed out, if the game heeds those.
+    trail: Trail,
+    /// The last round that it was shown ends before the time that it has handed out.
+    is_early: bool,
     /// The first round at whose end it has seen the world at its place.
     reached: (Round, Position),
     /// Where its run stood after some rounds. These tell another run that is far behind from a gateway that is.
@@ -62,6 +70,31 @@ impl Cursor {
             .map(|checksum| Anchor { position, checksum, is_own: false, is_confirmed: false });
         let blank = Self::new(self.round_ms, self.topics.take());
         *self = Self { place, anchor, heeds_time: self.heeds_time, ..blank };
+    }
+
+    /// The same for a place that the game has given, which may be of any run.
+    pub fn resume_after(&mut self, place: Bookmark) {
+        self.reset(place);
+        self.is_bare = place.position > Position(0) && place.normalized().checksum.is_none();
+    }
+
+    /// Whether it takes a ledger to judge its place.
+    pub fn is_bare(&self) -> bool {
+        self.is_bare
+    }
+
+    /// Whether the game acts on a time that its gateways have yet to reach.
+    pub fn is_ahead_of_time(&self) -> bool {
+        self.heeds_time && self.is_early
+    }
+
+    /// Takes a ledger of the whole stream, before the events that lead to it.
+    pub fn judge_bare_place(&mut self, ledger: &Ledger) -> Result<(), Ended> {
+        if self.is_bare && ledger.may_reuse_positions() {
+            return Err(Ended::ChecksumNeeded(self.place.position));
+        }
+        self.is_bare &= ledger.position < self.place.position;
+        Ok(())
     }
 
     /// The anchor's position, while that has yet to be compared with the world's.
@@ -182,8 +215,8 @@ impl Cursor {
     pub fn skip_to(&mut self, through: Position, trust: &Trust) {
         let after = self.place.position;
         if through > after {
-            (self.place, self.anchor) =
-                (trust.place(through, Some(checksum_of_gap(through))), None);
+            (self.place, self.anchor, self.is_bare) =
+                (trust.place(through, Some(checksum_of_gap(through))), None, false);
             let delivery = Delivery::Gap(Gap::Lost { after, through });
             self.items.push(Item { delivery, time: self.time, place: self.place });
         }
@@ -205,11 +238,13 @@ impl Cursor {
         } else if self.had_no_trusted_start && ledger.may_reuse_positions() {
             return Err(OTHER_RUN);
         }
+        self.retrace(ledger.head, prefix(&ledger.chain))?;
         self.reach(ledger.head, ledger.position, Moment::after_rounds(ledger.time))
     }
 
     /// It has been shown its topics up to this head.
     pub fn reach_head(&mut self, Head { end, tip, .. }: &Head, trust: &Trust) -> Result<(), Ended> {
+        self.retrace(end.round, end.checksum)?;
         if end.position >= self.place.position {
             let checksum = Some(checksum_of_prefix(tip.end.checksum));
             self.anchor_at(tip.end.position, checksum);
@@ -219,6 +254,15 @@ impl Cursor {
             }
         }
         self.reach(end.round, end.position, Moment::after_rounds(end.time().end))
+    }
+
+    /// Fails if the game has acted on the time of another round with this number.
+    fn retrace(&mut self, round: Round, chain: [u8; 4]) -> Result<(), Ended> {
+        match !self.heeds_time || self.trail.admits(round, chain) {
+            true => Ok(()),
+            false if self.unconfirmed().is_some() => Err(OTHER_RUN),
+            false => Err(Ended::GivenUp(self.place.position)),
+        }
     }
 
     /// A round has ended at this position, and nothing after it is earlier than this moment.
@@ -233,6 +277,7 @@ impl Cursor {
         if position >= own && self.reached.1 != own {
             self.reached = (round, own);
         }
+        self.is_early = time < self.time;
         if position >= own && time > self.time {
             self.tell_time(time);
         }

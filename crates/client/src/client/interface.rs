@@ -96,8 +96,8 @@ pub struct Receipt {
     pub id: EventId,
     /// Its position in the stream.
     pub position: Position,
-    /// The place to subscribe after, for all that follows the event. If the event is no longer at hand,
-    /// this has no checksum.
+    /// The place to subscribe after, for all that follows the event. A retry's has no checksum if the event is from
+    /// before ledger version 2, and this client has not read it.
     #[serde(default)]
     pub place: Bookmark,
 }
@@ -126,6 +126,11 @@ pub enum Ended {
         "no gateway knows the history of this place or link, as after a restored backup; start again from a snapshot, with a new link"
     )]
     UnknownHistory,
+    /// It was to start after this position, which may have had other events, and was given no checksum.
+    #[error(
+        "position {0} may have had other events, as after a restored backup; give the whole place that came with an item, or start again from a snapshot"
+    )]
+    ChecksumNeeded(Position),
     /// The world has moved to rules that this release does not know.
     #[error("this world has moved to a later version; update the game")]
     TooOld,

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use murmuration_chain::client_event::Key;
 use murmuration_chain::clients::{Clients, ROOM};
+use murmuration_chain::ledger::Ledger;
+use murmuration_chain::receipts::ReceiptChecksums;
 use murmuration_chain::types::{PeerId, Position, Round};
 
 use super::Receipt;
 use super::trust::Trust;
+use crate::stream::bookmark::checksum_of_prefix;
 
 /// The world honours a key for this long.
 const LIFE_MS: u64 = 10 * 60 * 1000;
@@ -43,7 +46,7 @@ pub(super) struct Keys {
     /// All that it has used before those. To forget one would let its retry make a second event.
     spent: BTreeSet<u64>,
     /// For a client of topics: what a checkpoint remembers. It has been shown its own events since then.
-    pub at_checkpoint: Option<Clients>,
+    pub at_checkpoint: Option<(Clients, ReceiptChecksums)>,
 }
 
 impl Keys {
@@ -87,30 +90,36 @@ impl Keys {
         self.at_checkpoint = None;
     }
 
-    /// Judges a key at the end of round `head`, by the `table` of that round's ledger if there is one.
-    pub fn judge(&self, key: Key, head: Round, table: Option<&Clients>, trust: &Trust) -> Verdict {
+    /// Judges a key at the end of round `head`, by that round's ledger if there is one.
+    pub fn judge(&self, key: Key, head: Round, ledger: Option<&Ledger>, trust: &Trust) -> Verdict {
         let Key::Chosen(number) = key else { return Verdict::Undelivered };
         let Use { since, event } = self.recent.get(&number).copied().unwrap_or_default();
-        let (is_spent, any_table) =
-            (self.spent.contains(&number), table.or(self.at_checkpoint.as_ref()));
-        let listed = any_table.and_then(|it| it.receipt(self.client, key)).map(|(it, contents)| {
-            let place = trust.place(it.position, None);
+        let at_checkpoint = self.at_checkpoint.as_ref().map(|it| (&it.0, &it.1));
+        let (table, checksums) =
+            ledger.map(|it| (&it.clients, &it.receipt_checksums)).or(at_checkpoint).unzip();
+        let is_spent = self.spent.contains(&number)
+            || ledger.is_some_and(|it| it.clients.is_spent(self.client, key));
+        let listed = table.and_then(|it| it.receipt(self.client, key)).map(|(it, contents)| {
+            let checksum = checksums.and_then(|all| all.at(it.position)).map(checksum_of_prefix);
+            let place = trust.place(it.position, checksum);
             (Receipt { id: it.id, position: it.position, place }, contents)
         });
         // Another run's key may be used again once the world has forgotten it.
-        let binds = |it: &Receipt| match table {
+        let binds = |it: &Receipt| match ledger {
             _ if since.is_some() || is_spent => true,
             Some(_) if listed.is_some() => true,
             _ => round_of(it) + self.life_rounds >= head,
         };
         let latest = listed.into_iter().chain(event).max_by_key(|it| it.0.position);
-        match (latest, any_table) {
+        match (latest, table) {
             (Some((receipt, contents)), _) if binds(&receipt) => {
                 Verdict::Delivered(receipt, contents)
             }
             _ if is_spent => Verdict::Forgotten,
-            (Some(_), _) if table.is_none() => Verdict::Open(since),
+            (Some(_), _) if ledger.is_none() => Verdict::Open(since),
             (_, None) => Verdict::Open(since),
+            // That is an old checkpoint's word, so the key may be free again.
+            (_, Some(it)) if it.is_spent(self.client, key) => Verdict::Open(since),
             (_, Some(it)) if since.is_none_or(|from| it.remembers(key, from)) => {
                 Verdict::Undelivered
             }

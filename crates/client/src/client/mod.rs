@@ -13,6 +13,7 @@ mod reader;
 mod runs;
 mod sections;
 mod topics;
+mod trail;
 mod trust;
 mod whole;
 
@@ -96,7 +97,7 @@ impl Client {
         );
         let outbox = Outbox::new(identity.clone(), scope, secret, link.world.round_ms);
         let mut cursor = Cursor::new(link.world.round_ms, topics.clone());
-        cursor.reset(start.place());
+        cursor.resume_after(start.place());
         let trust = Trust::new(&link, shared.scheme);
         let hands = Hands { trust, cursor, inbox: Inbox::default(), outbox };
         let reader = reader::new(topics.clone(), start, &shared);
@@ -125,7 +126,9 @@ impl Client {
     /// Reads from another start. Items that were not read yet are dropped.
     pub fn restart(&mut self, now: Time, start: Start) {
         self.hands.inbox = Inbox::default();
-        self.ended.take_if(|it| matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory));
+        self.ended.take_if(|it| {
+            matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory | Ended::ChecksumNeeded(_))
+        });
         self.read_from(start);
         self.wake(now);
     }
@@ -217,6 +220,7 @@ impl Client {
         }
         let has_moved = self.connections.server().map(|it| it.id) != self.server;
         let is_live = self.phase == Phase::Live && !needs.is_waiting;
+        self.hands.outbox.ledger_version = self.ledger_version();
         let live = is_live.then_some((&self.hands.trust, self.reader.ledger()));
         self.hands.outbox.work(now, live, &mut self.connections);
         let next = if needs.has_work || has_moved { now } else { now + TICK };
@@ -237,6 +241,8 @@ impl Client {
         let reading = self.hands.inbox.pop();
         if let (None, None, Some((place, time))) = (&reading, self.ended, self.hands.inbox.cut) {
             self.restart(now, Start::After(place));
+            // It has handed out that place itself.
+            self.hands.cursor.reset(place);
             self.hands.cursor.time = time;
         }
         reading
@@ -318,7 +324,7 @@ impl Client {
     }
 
     fn read_from(&mut self, start: Start) {
-        self.hands.cursor.reset(start.place());
+        self.hands.cursor.resume_after(start.place());
         if self.is_comparing {
             self.set_comparing(false);
         }
@@ -368,8 +374,11 @@ impl Client {
     }
 
     fn choose(&mut self) -> Result<(), Trouble> {
-        if self.is_comparing && self.hands.cursor.unconfirmed().is_none() {
-            self.set_comparing(false);
+        let cursor = &self.hands.cursor;
+        let must_compare =
+            cursor.is_bare() || (self.is_comparing && cursor.unconfirmed().is_some());
+        if self.topics.is_some() && must_compare != self.is_comparing {
+            self.set_comparing(must_compare);
         }
         self.review_history()?;
         let server = self.connections.server();
@@ -498,6 +507,7 @@ impl Client {
                 Phase::CatchingUp
             }
             Some(_) if self.hands.cursor.is_in_doubt() => Phase::Holding,
+            Some(_) if self.hands.cursor.is_ahead_of_time() => Phase::Holding,
             Some(_) => Phase::Live,
         };
         if let Some(server) =

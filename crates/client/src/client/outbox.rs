@@ -6,7 +6,8 @@
 //!
 //! An event has one *entry* until its last signature has expired, and calls only wait on entries. Each entry counts
 //! only once the key of the one before has an event. A retry's key may have one already, which would cut that chain.
-//! So nothing is signed behind a possible retry until that is the first entry.
+//! So nothing is signed behind a possible retry until that is the first entry. Another run may yet use a key that
+//! was new, so any other entry is named by its [alias](Terms::alias), where the ledger's version has those.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use murmuration_chain::keys;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{
-    Event, Hash, HistoryId, Identity, Position, Post, Refused, Round, Ticket, Time,
+    Event, Hash, HistoryId, Identity, LedgerVersion, Position, Post, Refused, Round, Ticket, Time,
 };
 
 use super::connections::Connections;
@@ -47,6 +48,8 @@ type Answer = Option<Result<Receipt, Refused>>;
 struct Entry {
     post: Post,
     key: Key,
+    /// What the next entry follows, unless this is the first: the alias of its last copy, or else its key.
+    alias: Key,
     /// The calls that wait on it, and when each was made, oldest first.
     calls: VecDeque<(Ticket, Time)>,
     /// The copy to send, and when it was sent.
@@ -111,7 +114,9 @@ pub(super) struct Outbox {
     position: Position,
     /// It has been shown its entries' events up to here.
     seen: Position,
-    last_delivered: Option<Key>,
+    /// The key and the alias of the last entry that was delivered.
+    last_delivered: Option<[Key; 2]>,
+    pub ledger_version: LedgerVersion,
     /// From this round on, nothing that an earlier run signed can count.
     alone_from: Option<Round>,
     /// Entries wait behind possible retries for longer than it takes to fetch a checkpoint.
@@ -138,6 +143,7 @@ impl Outbox {
             position: Position(0),
             seen: Position(0),
             last_delivered: None,
+            ledger_version: LedgerVersion::default(),
             alone_from: None,
             is_held_up: false,
             carrier: None,
@@ -176,9 +182,11 @@ impl Outbox {
             return Ok(ticket);
         }
         let random = prefix(blake3::keyed_hash(&self.seed, &self.tickets.to_le_bytes()).as_bytes());
+        let key = chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random)));
         let entry = Entry {
             post,
-            key: chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))),
+            key,
+            alias: key,
             calls: [(ticket, now)].into(),
             signed: None,
             valid_until: None,
@@ -215,7 +223,7 @@ impl Outbox {
         let (first, entry) = (&self.entries[0], &self.entries[index]);
         let follows = entry.signed.as_ref().and_then(|it| it.0.terms.follows);
         let has_old_event = follows == Some(first.key) && !first.is_undelivered;
-        self.last_delivered = Some(entry.key);
+        self.last_delivered = Some([entry.key, entry.alias]);
         self.settle(index, entry.outcome(receipt, post.fingerprint()));
         if has_old_event {
             self.settle(0, None);
@@ -335,11 +343,14 @@ impl Outbox {
         // The keys of the entries so far that may yet be delivered.
         let (mut chain, mut index, mut bytes) = (Vec::new(), 0, 0);
         let (mut must_wait, mut is_after_new) = (false, false);
+        // The names that show the last of those to be delivered in its turn, the best first.
+        let mut forerunner: Option<[Key; 2]> = None;
         while !must_wait && let Some(entry) = self.entries.get(index) {
-            let (key, follows) = (entry.key, chain.last().copied());
+            let (key, follows) = (entry.key, forerunner.map(|it| it[0]));
             let is_signed = entry.signed.as_ref().is_some_and(|(it, _)| {
                 // A copy that follows an entry which has failed would never count.
-                it.terms.follows == follows || it.terms.follows == follows.or(self.last_delivered)
+                let mut names = forerunner.or(self.last_delivered).into_iter().flatten();
+                it.terms.follows == follows || names.any(|name| Some(name) == it.terms.follows)
             });
             bytes += CALL_BYTES + entry.post.payload.len();
             if bytes > ROOM_BYTES.0 || (!is_signed && chain.contains(&key)) {
@@ -358,6 +369,7 @@ impl Outbox {
             let is_near = |it: (HistoryId, Round)| it.1 <= until + LIFE_ROUNDS;
             if entry.signed.is_some() || entry.valid_until.is_some_and(is_near) {
                 must_wait = !entry.is_new && !chain.is_empty();
+                forerunner = Some([if chain.is_empty() { key } else { entry.alias }, entry.alias]);
                 chain.push(key);
             }
             index += 1;
@@ -377,7 +389,7 @@ impl Outbox {
         ledger: Option<&Ledger>,
     ) -> Result<(), Answer> {
         let (entry, head) = (&mut self.entries[index], self.head);
-        match self.keys.judge(entry.key, head, ledger.map(|it| &it.clients), trust) {
+        match self.keys.judge(entry.key, head, ledger, trust) {
             Verdict::Delivered(old, _)
                 if entry.valid_until.is_some() && round_of(&old) < entry.signed_at =>
             {
@@ -405,6 +417,8 @@ impl Outbox {
         entry.is_new |= entry.is_undelivered && self.alone_from <= Some(head);
         entry.is_only_use |= self.keys.note_call(entry.key, head);
         entry.valid_until = entry.valid_until.max(Some((terms.history, terms.until)));
+        let has_aliases = self.ledger_version >= LedgerVersion::V2;
+        entry.alias = terms.alias().filter(|_| has_aliases).unwrap_or(entry.key);
         entry.signed_at = entry.signed_at.min(head);
         // What it saw further on may have been of another run.
         (entry.signed, self.seen) = (Some((event, None)), self.position);
@@ -415,6 +429,10 @@ impl Outbox {
         let oldest = self.entries.iter().find_map(|it| it.signed.as_ref()?.1);
         let is_overdue = oldest.is_some_and(|it| now.since(it) >= TRY_ANOTHER_AFTER)
             | self.retry_at.take_if(|it| now >= *it).is_some();
+        if is_overdue {
+            // The copy that was delivered may have had another alias.
+            self.last_delivered = self.last_delivered.map(|[key, _]| [key; 2]);
+        }
         let has_copies = self.entries.iter().any(|it| it.signed.is_some());
         self.fruitless_since = self.fruitless_since.or(Some(now)).filter(|_| has_copies);
         // Both have had their turn, so a third takes the standby's place.

@@ -55,14 +55,17 @@ impl Client {
         let trust = &self.hands.trust;
         let is_unknown = self.cursor().is_some_and(|it| it.is_of_unknown_history(&trust.histories));
         let is_astray = trust.is_astray && self.reader.needs().is_waiting;
-        if !trust.knows_its_history() || (is_unknown && !is_last_hope) {
+        if !trust.knows_its_history() || ((is_unknown || trust.is_link_unknown()) && !is_last_hope)
+        {
             return Err(Fault::Lacks.into());
         } else if !(is_last_hope && (is_unknown || is_astray)) {
             return Ok(true);
         }
         let claim = self.connections.server().and_then(|it| it.head).unwrap_or_default();
         let is_behind = !is_unknown && claim <= trust.pin.round() + TRUSTEES_SIT_WITHIN;
-        let must_wait = is_unknown || (self.topics.is_some() && trust.trustees.is_none());
+        let must_wait = is_unknown
+            || trust.is_link_unknown()
+            || (self.topics.is_some() && trust.trustees.is_none());
         let (since, first, last) = self.unknown_since.get_or_insert((self.now, claim, claim));
         if is_behind {
             (*since, *first) = (self.now, claim);

@@ -59,7 +59,16 @@ pub(super) struct SomeTopics {
 impl SomeTopics {
     pub fn new(topics: Topics, start: Start) -> Self {
         let (resume, quiet_through, sought, course, sampler) = Default::default();
-        Self { topics, start, stage: Stage::Choosing, resume, quiet_through, sought, course, sampler }
+        Self {
+            topics,
+            start,
+            stage: Stage::Choosing,
+            resume,
+            quiet_through,
+            sought,
+            course,
+            sampler,
+        }
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -318,8 +327,8 @@ impl Reader for SomeTopics {
                     Fetched::Part { is_new } => return Ok(is_new),
                     Fetched::All(ledger) => {
                         self.begin(hands, from, (id, ledger.topics.tip))?;
-                        hands.outbox.keys.at_checkpoint =
-                            matches!(self.stage, Stage::Following(_)).then_some(ledger.clients);
+                        hands.outbox.keys.at_checkpoint = matches!(self.stage, Stage::Following(_))
+                            .then_some((ledger.clients, ledger.receipt_checksums));
                     }
                     Fetched::Nothing(blame) => {
                         self.stage = Stage::Choosing;

@@ -153,6 +153,14 @@ impl Trust {
         self.descent = Some(Descent::new(self.pin));
     }
 
+    /// Whether the last gateway has failed to lead on from its link's trustees, which it alone could show to be of
+    /// the link's history. A link that names no history may be of rounds that the owner has given up.
+    pub fn is_link_unknown(&self) -> bool {
+        let may_be_given_up = self.links_history.is_none()
+            && self.histories.all().any(|it| it.terms.after < self.pin.round());
+        self.is_astray && self.trustees.is_none() && !may_be_given_up
+    }
+
     /// That of its pin, if it knows.
     pub fn pinned_history(&self) -> Option<HistoryId> {
         self.trustees.as_ref().map(|it| it.history).or(self.links_history)

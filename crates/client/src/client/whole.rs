@@ -101,6 +101,7 @@ impl Whole {
             cursor.reset(Bookmark::default());
         }
         cursor.skip_to(position, trust);
+        cursor.judge_bare_place(&ledger)?;
         cursor.begin_at(&ledger)?;
         match &mut self.awaited {
             Some(awaited) => awaited.first = cursor.place,
@@ -122,6 +123,7 @@ impl Whole {
             .map_err(|(by, _)| Trouble::Liar(by))?;
         let ledger = follower.ledger.clone();
         self.vet(trust, cursor, &ledger)?;
+        cursor.judge_bare_place(&ledger)?;
         for block in &blocks {
             let place = |position| trust.place(position, Some(checksum_of_block(block)));
             for it in Presence::of(block) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms};
 use murmuration_chain::clients::ROOM;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::rng::Rng;
@@ -175,4 +176,65 @@ fn an_event_whose_key_the_world_has_forgotten_answers_no_new_call() {
         town.players[player].is_asleep = true;
         town.run(660.0);
     }
+}
+
+#[test]
+fn a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_many_keys() {
+    let mut town = Town::of(1);
+    let post = |text: &'static str| Post { topic: None, payload: text.into() };
+    let visit = |town: &mut Town| {
+        let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
+        town.players[player].client.publish(town.now, post("once"), Some(b"key")).unwrap();
+        town.run(5.0);
+        town.close_tabs();
+    };
+    town.houses[0].budget = 1 << 30;
+    visit(&mut town);
+    let (strangers, mut keys) = (Vec::from_iter((2000..2200).map(identity)), 0..);
+    while town.houses[0].events.len() < ROOM + ROOM / 8 && town.now < Time(300_000_000) {
+        let peer = &mut town.houses[0].peer;
+        let (scope, history, from) = peer.clients_view().unwrap();
+        for (stranger, key) in strangers.iter().zip(keys.by_ref().map(Key::Chosen)) {
+            let terms = Terms { history, key, follows: None, from, until: from + LIFE_ROUNDS };
+            _ = peer.carry(town.now, ClientEvent::sign(&scope, stranger, terms, post("")));
+        }
+        town.run(0.1);
+    }
+    visit(&mut town);
+    let count = town.houses[0].events.iter().filter(|it| it.payload == "once").count();
+    assert!(count == 1, "a retry within ten minutes made {count} events");
+}
+
+#[test]
+fn no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time() {
+    let mut town = Town::of(1);
+    let config = town.config(Start::Recent);
+    let tabs = [town.join(config.clone()), town.join(config)];
+    town.run(12.0);
+    let key = Some(&b"key"[..]);
+    for (tab, text, key) in
+        [(0, "first", None), (0, "both", key), (1, "both", key), (0, "last", None)]
+    {
+        town.houses[0].censors = text == "first";
+        town.players[tabs[tab]].client.publish(town.now, text.into(), key).unwrap();
+        town.run(if text == "first" { 0.2 } else { 0.01 });
+    }
+    town.run(10.0);
+    let texts = Vec::from_iter(town.houses[0].events.iter().map(|it| it.payload.clone()));
+    assert_eq!(texts.len(), 3);
+    assert!(texts[2] == "last", "the last call has overtaken the first");
+}
+
+#[test]
+fn a_retry_at_a_later_visit_gets_the_first_place() {
+    let mut town = Town::of(1);
+    let places = [(); 2].map(|()| {
+        let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
+        let client = &mut town.players[player].client;
+        let ticket = client.publish(town.now, "once".into(), Some(b"key")).unwrap();
+        town.chatter(20.0, 16_000);
+        town.players[player].answers[&ticket].unwrap().unwrap().place
+    });
+    assert_eq!(places[0].position, places[1].position);
+    assert!(places[0] == places[1], "the retry has another place");
 }

@@ -356,3 +356,80 @@ fn a_client_that_replays_a_lost_run_proves_its_place_at_the_restored_host() {
         assert!(town.houses.iter().any(|it| it.events.starts_with(&events)));
     }
 }
+
+#[test]
+fn a_client_serves_no_place_without_a_checksum_after_a_restored_backup() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    town.chatter(1.0, 10);
+    town.restore(backup);
+    town.chatter(3.0, 20);
+    let player = town.join_for_ore(Start::After(Bookmark::new(Position(5), HistoryId(0))));
+    town.run(8.0);
+    assert!(town.players[player].events().is_empty(), "it reads on in another run");
+}
+
+#[test]
+fn a_restore_that_loses_only_empty_rounds_does_not_stop_a_clients_clock_untold() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    let player = town.join_for_ore(Start::Recent);
+    town.players[player].client.heed_time();
+    town.run(50.0);
+    let before = town.players[player].client.status().time;
+    town.restore(backup);
+    town.run(30.0);
+    let player = &town.players[player];
+    let goes_on = player.client.status().time.as_secs() > before.as_secs() + 2;
+    assert!(player.ended.is_some() || goes_on, "its clock stands still");
+}
+
+#[test]
+fn a_bare_position_is_served_until_a_backup_is_restored_and_is_then_refused_with_words() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    let visit = |town: &mut Town| {
+        town.close_tabs();
+        town.chatter(2.0, 10);
+        let start = Start::After(Position(5).into());
+        let players = [town.join(town.config(start)), town.join_for_ore(start)];
+        town.run(8.0);
+        players.map(|it| (town.players[it].events(), town.players[it].ended))
+    };
+    let [whole, of_ore] = visit(&mut town);
+    assert_eq!(whole, (town.houses[0].events[5..].to_vec(), None));
+    assert_eq!(of_ore, (whole.0.into_iter().filter(|it| it.topic == ore()).collect(), None));
+    assert_eq!(town.houses[0].gateway.stats().of_topics, 1);
+    town.restore(backup);
+    let refusal = (Vec::new(), Some(Ended::ChecksumNeeded(Position(5))));
+    assert_eq!(visit(&mut town), [refusal.clone(), refusal]);
+}
+
+#[test]
+fn no_client_follows_a_fork_from_before_the_trustees_of_its_link() {
+    for knows_an_honest_gateway in [false, true] {
+        let (mut town, mut fork) = (Town::of(1), Town::of(1));
+        (0..4).for_each(|_| town.add_member());
+        town.run(30.0);
+        town.chatter(1.0, 10);
+        fork.run(32.0);
+        fork.chatter(1.0, 20);
+        let mut link = town.link(0);
+        assert_ne!(link.mark, fork.link(0).mark);
+        link.gateways.extend(town.link(1).gateways.into_iter().filter(|_| knows_an_honest_gateway));
+        town.houses[0] = fork.houses.remove(0);
+        (town.houses[0].id, town.near) = (identity(99).id(), Some(0));
+        for topics in [None, Topics::new(ore()).ok()] {
+            let start = Start::After(Bookmark::default());
+            town.join(Config { link: link.clone(), topics, ..town.config(start) });
+        }
+        town.run(20.0);
+        for (player, events) in town.players.iter().zip([10, 3]) {
+            assert!(player.events().iter().all(|it| town.houses[1].events.contains(it)));
+            match knows_an_honest_gateway {
+                true => assert!(player.events().len() >= events),
+                false => assert_eq!(player.ended, Some(Ended::UnknownHistory)),
+            }
+        }
+    }
+}

@@ -1,13 +1,11 @@
 //! An outbox in a file of the peer's folder.
 //!
-//! A move is written before `push` returns, so no crash of the program loses it. Another thread syncs the
-//! file at once, so a frame never waits for that. A power cut in between may lose a move, unless the game has
-//! called `flush`.
+//! A move is synced before `push` returns, so neither a crash nor a power cut loses it. Notes of outcomes are synced
+//! with the next move. To lose one only has the outcome reported again.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
 
 use murmuration::forks::Held;
 use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
@@ -26,9 +24,9 @@ struct OutboxFile {
 }
 
 struct Appender {
-    file: Arc<File>,
-    room_bytes: usize,
-    sync: mpsc::SyncSender<()>,
+    file: File,
+    size_bytes: usize,
+    most_bytes: usize,
 }
 
 fn failed(path: &Path) -> impl Fn(io::Error) -> GameError {
@@ -91,29 +89,32 @@ impl Outbox {
 }
 
 impl Shelf for OutboxFile {
-    fn append(&mut self, bytes: &[u8]) -> Result<bool, GameError> {
-        let Some(mut appender) = self.appender.take().filter(|it| it.room_bytes >= bytes.len())
-        else {
-            return Ok(false);
-        };
-        (&*appender.file).write_all(bytes).map_err(failed(&self.path))?;
-        appender.room_bytes -= bytes.len();
-        // The thread ends if a sync fails. The next entry then meets that error in a rewrite.
-        let is_syncing = appender.sync.try_send(()) != Err(mpsc::TrySendError::Disconnected(()));
-        self.appender = is_syncing.then_some(appender);
+    fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError> {
+        let has_room = |it: &Appender| it.size_bytes + bytes.len() <= it.most_bytes;
+        let Some(mut appender) = self.appender.take().filter(has_room) else { return Ok(false) };
+        let Appender { file, size_bytes, .. } = &mut appender;
+        let written = file.write_all(bytes);
+        if let Err(error) =
+            written.and_then(|()| if is_durable { file.sync_data() } else { Ok(()) })
+        {
+            // The call fails, so a later session should not find its move.
+            _ = file.set_len(*size_bytes as u64);
+            return Err(failed(&self.path)(error));
+        }
+        *size_bytes += bytes.len();
+        self.appender = Some(appender);
         Ok(true)
     }
 
     fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError> {
         self.appender = None;
         write_whole(&self.path, bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
-        let file =
-            Arc::new(File::options().append(true).open(&self.path).map_err(failed(&self.path))?);
-        let ((sync, wanted), shared) = (mpsc::sync_channel(1), file.clone());
-        let keep_synced = move || wanted.iter().try_for_each(|()| shared.sync_data());
-        let thread = std::thread::Builder::new().name("murmuration-outbox".into());
-        thread.spawn(keep_synced).map_err(failed(&self.path))?;
-        self.appender = Some(Appender { file, room_bytes: bytes.len() + SLACK_BYTES, sync });
+        // Windows cannot shorten a file that is open for appending.
+        let mut file = File::options().write(true).open(&self.path).map_err(failed(&self.path))?;
+        file.seek(SeekFrom::End(0)).map_err(failed(&self.path))?;
+        let size_bytes = bytes.len();
+        self.appender =
+            Some(Appender { file, size_bytes, most_bytes: 2 * size_bytes + SLACK_BYTES });
         Ok(())
     }
 }

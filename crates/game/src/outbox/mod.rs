@@ -44,8 +44,8 @@ pub(crate) type Commitment = (Bytes, u64);
 
 /// Where an outbox is written as it changes.
 trait Shelf: Send + Sync {
-    /// Adds to the end. Returns false if the whole must be written instead.
-    fn append(&mut self, bytes: &[u8]) -> Result<bool, GameError>;
+    /// Adds to the end, and perhaps waits for the disk. Returns false if the whole must be written instead.
+    fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError>;
 
     /// Replaces the whole, durably.
     fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError>;
@@ -72,8 +72,8 @@ pub(crate) struct Outbox {
     /// The player's last turn as far as this outbox has ever known, or a later number that one of its moves has had.
     /// New moves go past that, so that its earlier ones do not overtake them.
     highest: u64,
-    /// The player's last turn when every move was last judged, unless one has come since.
-    judged_at: Option<u64>,
+    /// The player's last turn when every move was last judged, unless one has come or a state was loaded since.
+    pub judged_at: Option<u64>,
     next_identity: u64,
     next_id: u64,
 }
@@ -200,17 +200,18 @@ impl Outbox {
     pub fn write_notes(&mut self) {
         let notes = std::mem::take(&mut self.unwritten);
         if let Some(shelf) = self.shelf.as_mut().filter(|_| !notes.is_empty())
-            && !shelf.append(&notes).unwrap_or(false)
+            && !shelf.append(&notes, false).unwrap_or(false)
         {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
     }
 
-    /// Makes a change only if it can be written.
+    /// Makes a change only once it is on the disk.
     fn write(&mut self, entry: Entry) -> Result<(), GameError> {
+        self.write_notes();
         let mut bytes = Vec::new();
         entry.write(&mut bytes);
-        while self.shelf.as_mut().map(|it| it.append(&bytes)).transpose()? == Some(false) {
+        while self.shelf.as_mut().map(|it| it.append(&bytes, true)).transpose()? == Some(false) {
             self.rewrite()?;
         }
         self.apply(entry);
@@ -218,7 +219,7 @@ impl Outbox {
     }
 
     /// Writes all of it, and waits for the disk.
-    pub fn rewrite(&mut self) -> Result<(), GameError> {
+    fn rewrite(&mut self) -> Result<(), GameError> {
         (self.has_changed, self.unwritten) = (true, Vec::new());
         let bytes = self.shelf.is_some().then(|| self.encode());
         self.shelf.as_mut().zip(bytes).map_or(Ok(()), |(shelf, bytes)| shelf.rewrite(&bytes))

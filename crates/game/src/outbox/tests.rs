@@ -164,21 +164,60 @@ fn a_move_in_a_closed_outbox_has_its_turn_after_its_key_has_played_elsewhere() {
 }
 
 #[test]
+fn a_move_in_a_closed_outbox_outlasts_the_outcomes_of_many_sessions_elsewhere() {
+    reopen_after(18);
+}
+
+#[test]
+fn an_old_copy_of_an_outbox_sends_only_what_had_no_turn_after_many_sessions_elsewhere() {
+    let (mut closed, mut log) = (Tab::open(None, 1, None), Vec::new());
+    closed.game.player.ledger_version = LedgerVersion::V2;
+    closed.play(7);
+    log.extend(closed.send());
+    closed.play(8);
+    let snapshot = play_elsewhere(40, &mut log);
+    let mut tab = Tab::open(Some(&closed.stored()), 9, snapshot.as_ref());
+    tab.finish(&mut log);
+    assert_eq!(tab.outcomes, [(7, Outcome::Forgotten), (8, Outcome::Taken)]);
+    assert_eq!(tab.turns, [8]);
+}
+
+/// The first recovery gives up the move's turn, and the second goes back to the history that has it.
+#[test]
+fn a_move_that_was_overtaken_in_one_history_has_no_second_turn_in_another() {
+    let (mut tab, mut other) = (Tab::open(None, 1, None), Tab::open(None, 99, None));
+    tab.play(1);
+    other.play(2);
+    let mut standing = Vec::from_iter(tab.send());
+    tab.read(&Vec::from_iter(other.send()));
+    let mut tab = Tab::open(Some(&tab.stored()), 9, None);
+    tab.finish(&mut standing);
+    assert_eq!((tab.outcomes, tab.turns), (vec![(1, Outcome::Taken)], vec![1]));
+}
+
+#[test]
 #[should_panic(expected = "Forgotten")]
 fn known_issue_a_move_in_a_closed_outbox_is_lost_after_many_sessions_elsewhere() {
     reopen_after(RUNS_KEPT + 2);
 }
 
-fn reopen_after(sessions: usize) {
-    let (mut closed, mut log, mut snapshot) = (Tab::open(None, 1, None), Vec::new(), None);
-    closed.play(1);
+/// Returns the last session's snapshot.
+fn play_elsewhere(sessions: usize, log: &mut Vec<Bytes>) -> Option<Bytes> {
+    let mut snapshot = None;
     for seed in 0..sessions as u64 {
         let mut other = Tab::open(None, Rng::with_seed(seed).u64(..), snapshot.as_ref());
         other.game.player.ledger_version = LedgerVersion::V2;
         other.play(2);
-        other.finish(&mut log);
+        other.finish(log);
         snapshot = Some(other.game.snapshot());
     }
+    snapshot
+}
+
+fn reopen_after(sessions: usize) {
+    let (mut closed, mut log) = (Tab::open(None, 1, None), Vec::new());
+    closed.play(1);
+    let snapshot = play_elsewhere(sessions, &mut log);
     let mut tab = Tab::open(Some(&closed.stored()), 9, snapshot.as_ref());
     tab.finish(&mut log);
     assert_eq!((tab.outcomes, tab.turns), (vec![(1, Outcome::Taken)], vec![1]));
@@ -333,27 +372,28 @@ fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
 }
 
 #[test]
-#[should_panic(expected = "the move is lost")]
-fn known_issue_a_power_cut_just_after_the_call_loses_a_move() {
-    /// What is sure to be on the disk. An append returns before its sync.
-    struct Synced(std::sync::mpsc::Sender<Vec<u8>>);
+fn a_power_cut_just_after_the_call_loses_no_move() {
+    /// What is written, and a channel for what is sure to be on the disk.
+    struct Synced(Vec<u8>, std::sync::mpsc::Sender<Vec<u8>>);
 
     impl Shelf for Synced {
-        fn append(&mut self, _: &[u8]) -> Result<bool, GameError> {
-            Ok(true)
+        fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError> {
+            self.0.extend(bytes);
+            Ok(!is_durable || self.1.send(self.0.clone()).is_ok())
         }
 
         fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError> {
-            self.0.send(bytes.into()).map_err(GameError::bad_request)
+            self.0.clear();
+            self.append(bytes, true).map(drop)
         }
     }
 
     let (disk, synced) = std::sync::mpsc::channel();
-    let mut outbox = Outbox { shelf: Some(Box::new(Synced(disk))), ..Outbox::default() };
+    let mut outbox =
+        Outbox { shelf: Some(Box::new(Synced(Vec::new(), disk))), ..Outbox::default() };
     outbox.push(Body::Move("1".into())).unwrap();
     outbox.rewrite().unwrap();
     outbox.push(Body::Move("2".into())).unwrap();
     let left = Outbox::read(synced.try_iter().last().as_deref(), 0).unwrap().0.moves.len();
-    assert!(left > 0);
     assert_eq!(left, 2, "the move is lost");
 }

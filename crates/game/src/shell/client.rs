@@ -45,8 +45,8 @@ impl ClientSession {
         let (outbox, _) =
             Outbox::read(outbox, identities).map_err(|it| GameError::Disk(it.into()))?;
         let opening: Opening = parse(opening)?;
-        let (versions, (topic, _)) = ([opening.0, opening.1], opening.topics()?);
-        let engine = Engine::new(client, identity, topic, outbox, seed);
+        let (versions, topics) = ([opening.0, opening.1], opening.topics()?);
+        let engine = Engine::new(client, identity, topics, outbox, seed);
         Ok(Self { engine, versions, second: None, last_made: None })
     }
 
@@ -120,8 +120,6 @@ impl ClientSession {
                 Made::Move => engine.player.outbox.retract(),
                 Made::Commitment(id) => engine.player.outbox.commitments.remove(&id).is_some(),
             })),
-            // Its storage is the page's.
-            Request::Flush => json!(false),
             Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
             Request::Heard(ids) => {
                 ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));

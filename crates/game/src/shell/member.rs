@@ -109,7 +109,6 @@ impl Table {
                 json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)
             }
             Request::Retract => json!(false),
-            Request::Flush => json!(engine.player.outbox.rewrite().map(|()| true)?),
             Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
             Request::Heard(ids) => {
                 ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));

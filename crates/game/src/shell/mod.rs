@@ -70,8 +70,6 @@ enum Request {
     Commit(String, Box<RawValue>),
     /// On a client, undoes the last call, which was a move or a commitment that could not be stored.
     Retract,
-    /// Waits until the outbox is on the disk.
-    Flush,
     /// From now on, an outcome stays in the outbox until it is `Heard`, and not just until the next update.
     KeepOutcomes,
     Heard(Vec<u64>),

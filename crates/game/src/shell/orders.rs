@@ -9,7 +9,7 @@
 //! | `["undo"]` | Undoes all guesses | Nothing |
 //!
 //! In a game with topics, a member's other topics have the copies from 2 on, by their places among the game's topics.
-//! A client's copy 2 is for its [audit](crate::audit). `["save", COPY]` asks for one of those.
+//! A client uses that of its own topic for its [audit](crate::audit). `["save", COPY]` asks for one of those.
 //!
 //! `CALL` is the JSON of a move or a timer, or else null. `CONTEXT` is `[account, player, now, position, revealed]`.
 

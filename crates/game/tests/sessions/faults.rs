@@ -138,7 +138,6 @@ fn a_backup_of_a_move_that_was_made_before_the_session_was_ready_does_not_double
     let world = World::new();
     let mut ann: Player = world.start("ann", None);
     ann.pay([1]);
-    ann.game.flush().unwrap();
     let (path, backup) = (outbox_of(&ann), fs::read(outbox_of(&ann)).unwrap());
     until!(ann => ann.game.unsettled() == 0);
     ann.crash();

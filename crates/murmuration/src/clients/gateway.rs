@@ -118,7 +118,8 @@ impl Handle {
 impl Node {
     /// A link by which clients can join, unless this peer knows of no gateway or has yet to join.
     pub fn link(&self) -> Option<Link> {
-        self.ticket().to_string().parse().ok()
+        let link = self.ticket().to_string().parse().ok()?;
+        Some(Link { history: Some(self.status().history), ..link })
     }
 
     /// Where clients reach this peer, if it is a [gateway](Options::gateway).

@@ -3,7 +3,9 @@
 use murmuration_core::Offer;
 
 use crate::node::State;
-use crate::stream::bookmark::{checksum_of_checkpoint, checksum_of_gap, checksum_of_snapshot};
+use crate::stream::bookmark::{
+    checksum_of_checkpoint, checksum_of_gap, checksum_of_prefix, checksum_of_snapshot,
+};
 use crate::stream::feed::Cursor;
 use crate::{Bookmark, Delivery, Gap, GivenUp, HistoryId, Node, Position, Stopped, lock};
 
@@ -110,13 +112,15 @@ impl State {
         all.any(|it| it == checksum)
     }
 
-    /// The checksum of the block that has a delivered position, if the log knows it.
+    /// The checksum of the block that has a delivered position, if the log or the ledger knows it.
     async fn logged(&self, position: Position) -> Result<Option<u32>, Stopped> {
         let recent = self.feed.borrow().checksum_at(position);
         if recent.is_some() || position == Position(0) {
             return Ok(recent);
         }
-        self.disk.checksum_at(position).await.unwrap_or_else(|| Err(self.why_stopped()))
+        let logged = self.disk.checksum_at(position).await;
+        let of_receipt = || lock(&self.peer).receipts_chain(position).map(checksum_of_prefix);
+        Ok(logged.unwrap_or_else(|| Err(self.why_stopped()))?.or_else(of_receipt))
     }
 
     async fn is_lost_after(&self, position: Position) -> Result<bool, Stopped> {

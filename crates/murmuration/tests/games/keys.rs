@@ -82,10 +82,8 @@ fn a_batch_of_any_length_has_no_unknown_event_behind_a_refusal() {
     assert!(rest.all(|it| matches!(it, PublishError::Skipped | PublishError::Refused(_))));
 }
 
-/// The ledger keeps no checksum with a key (journal 2213).
 #[test]
-#[should_panic(expected = "the retry has another place")]
-fn known_issue_the_retry_of_an_event_that_the_log_lacks_gets_a_place_with_no_checksum() {
+fn the_retry_of_an_event_that_the_log_lacks_gets_the_first_place() {
     let game = Game { retention_bytes: 1 << 20, ..fast_world(20) };
     let ann = game.enter("ann", None);
     let buy = || ann.publish_with_key("buy ore", b"trade 7").wait().unwrap().place;
