@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
-use murmuration::{Link, Phase};
+use murmuration::{HistoryId, Link, Phase};
 use murmuration_cli::{ClientError, CouncilReport, Report, SnapshotReport};
 use tokio::time::{sleep, timeout};
 
@@ -58,7 +58,7 @@ impl Args {
             let link = link.context(
                 "this peer knows of no gateway; start it, or another member, with --gateway",
             )?;
-            let link = Link { history: Some(client.status().await?.history), ..link };
+            let link = Link { history: Some(HistoryId(client.status().await?.history)), ..link };
             output.print(&link.to_string(), &link)?;
         } else if self.checkpoint {
             let checkpoint =

@@ -24,6 +24,9 @@ use crate::{Address, ConnectionId};
 /// failed in a row, since the client's own line is then the likely cause.
 const PATIENCE: Duration = Duration::from_millis(800);
 const MOST_DOUBLINGS: u32 = 4;
+/// It doubles further while bytes come this fast, since a move may start a replay afresh. The last patience takes the
+/// largest round at this rate.
+const FLOWING: (f64, u32) = (4096.0, 11);
 /// Ten beats, or the time for a dial.
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// A dial that takes longer is joined by another.
@@ -99,6 +102,8 @@ struct Watch {
     since: Time,
     head: Round,
     goal: Round,
+    /// What that had sent by then.
+    received: u64,
 }
 
 pub(super) struct Connections {
@@ -292,12 +297,12 @@ impl Connections {
         });
     }
 
-    fn patience(&self) -> Duration {
-        PATIENCE * (1 << (self.swaps / 2).min(MOST_DOUBLINGS))
-    }
-
     pub fn deadline(&self) -> Option<Time> {
-        self.watch.as_ref().map(|it| it.since + self.patience())
+        let watch = self.watch.as_ref()?;
+        let patience = |most| PATIENCE * (1 << (self.swaps / 2).min(most));
+        let bytes = self.server().map_or(0, |it| it.received.saturating_sub(watch.received));
+        let earned = Duration::from_secs_f64(bytes as f64 / FLOWING.0);
+        Some(watch.since + earned.clamp(patience(MOST_DOUBLINGS), patience(FLOWING.1)))
     }
 
     /// Applies the module's rule.
@@ -316,8 +321,10 @@ impl Connections {
                 self.swap(now);
             }
         }
-        if !has_reached(goal) && self.serving.is_some() {
-            self.watch.get_or_insert(Watch { since: now, head: reached, goal });
+        if !has_reached(goal)
+            && let Some(received) = self.server().map(|it| it.received)
+        {
+            self.watch.get_or_insert(Watch { since: now, head: reached, goal, received });
         }
     }
 
@@ -325,6 +332,11 @@ impl Connections {
     pub fn note_progress(&mut self) {
         (self.watch, self.swaps) = (None, 0);
         self.serving.and_then(|id| self.get(id)).into_iter().for_each(|it| it.strikes = 0);
+    }
+
+    /// It has given what the client had before it started afresh. That leaves the client's patience as long as it is.
+    pub fn note_repeat(&mut self) {
+        self.watch = None;
     }
 
     fn swap(&mut self, now: Time) {

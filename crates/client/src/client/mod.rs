@@ -453,8 +453,10 @@ impl Client {
                     self.reader.take(&mut self.hands, id, reply)?
                 };
                 if is_progress && is_server {
-                    self.connections.note_progress();
-                    self.gains.0.insert(object);
+                    match self.gains.0.insert(object) {
+                        true => self.connections.note_progress(),
+                        false => self.connections.note_repeat(),
+                    }
                     self.unknown_since.take_if(|_| is_part);
                 }
             }

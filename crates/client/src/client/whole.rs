@@ -160,7 +160,10 @@ impl Whole {
     ) -> bool {
         let Some(awaited) = &mut self.awaited else { return true };
         awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
-        let Some(bytes) = awaited.download.whole() else { return false };
+        // The parts may have come before a fresh start, which has yet to pass the snapshot's position.
+        let Some(bytes) = awaited.is_sealed.then(|| awaited.download.whole()).flatten() else {
+            return false;
+        };
         let count = cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
         let before = Vec::from_iter(cursor.items.drain(..count));
         let place = before.last().map_or(awaited.first, |it| it.place);

@@ -10,5 +10,6 @@ mod reading;
 mod recoveries;
 mod retries;
 mod runs;
+mod slow_lines;
 mod topics;
 mod town;

@@ -74,6 +74,10 @@ pub struct Town {
     pub noise: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
     /// The house that clients reach with no delay.
     pub near: Option<usize>,
+    /// How long each connection takes to bring a client 1,000 bytes, if it is slow.
+    pub time_per_kb: Option<Duration>,
+    /// When each will have brought all that it was given.
+    busy_until: BTreeMap<ConnectionId, Time>,
     shared: Shared,
     rng: rng::Rng,
     /// By the gateway's number for each: the player, its own number, and the house.
@@ -178,6 +182,8 @@ impl Town {
             players: Vec::new(),
             noise: None,
             near: None,
+            time_per_kb: None,
+            busy_until: BTreeMap::new(),
             shared: Shared::unshared(Scheme::Insecure),
             rng: rng::Rng::with_seed(1),
             connections: BTreeMap::new(),
@@ -325,7 +331,7 @@ impl Town {
         for (id, (.., house)) in std::mem::take(&mut self.connections) {
             self.houses[house].gateway.handle_closed(id);
         }
-        (self.players, self.flights) = Default::default();
+        (self.players, self.flights, self.busy_until) = Default::default();
     }
 
     pub fn events_of_ore(&self) -> Vec<Event> {
@@ -461,7 +467,15 @@ impl Town {
                     None
                 }
             };
-            self.flights.extend(flight.map(|it| (now + DELAY, it)));
+            if let (Some(Flight::Down(id, Some(bytes))), Some(time)) = (&flight, self.time_per_kb) {
+                let end = self.busy_until.entry(*id).or_default();
+                for chunk in bytes.chunks(1000).map(|it| bytes.slice_ref(it)) {
+                    *end = now.max(*end) + time * chunk.len() as u32 / 1000;
+                    self.flights.push_back((*end + DELAY, Flight::Down(*id, Some(chunk))));
+                }
+            } else {
+                self.flights.extend(flight.map(|it| (now + DELAY, it)));
+            }
         }
     }
 

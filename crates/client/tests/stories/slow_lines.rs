@@ -1,0 +1,52 @@
+//! Clients whose lines are so slow that they change between two honest gateways.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use murmuration_chain::types::*;
+use murmuration_client::Start;
+
+use crate::town::Town;
+
+/// 400 kbit/s.
+const TIME_PER_KB: Option<Duration> = Some(Duration::from_millis(20));
+
+#[test]
+fn a_snapshot_that_comes_slowly_is_handed_out_at_its_own_position() {
+    let mut town = Town::of(2);
+    town.chatter(2.1, 10);
+    let snapshot = Snapshot { position: Position(20), bytes: Bytes::from(vec![1; 300_000]) };
+    for house in &mut town.houses {
+        house.peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+        house.snapshot = Some(snapshot.clone());
+    }
+    town.run(10.0);
+    for ms in 14..30 {
+        town.close_tabs();
+        town.time_per_kb = Some(Duration::from_millis(ms));
+        town.join(town.config(Start::Snapshot(Position(0))));
+        town.run_until(|it| !it.players[0].events().is_empty());
+        assert_eq!(town.players[0].snapshot.as_ref().unwrap().0.position, Position(20), "{ms}");
+        assert_eq!(town.players[0].events(), town.houses[0].events[20..]);
+    }
+}
+
+#[test]
+fn a_client_gets_past_a_burst_that_takes_its_line_longer_than_its_patience() {
+    for events in [20, 50] {
+        let mut town = Town::of(2);
+        for _ in 0..events / 10 {
+            for _ in 0..10 {
+                let post = Post { topic: None, payload: vec![0; 15_000].into() };
+                town.houses[0].peer.publish(town.now, post, None, false).unwrap();
+            }
+            town.run(0.5);
+        }
+        town.run(8.0);
+        town.time_per_kb = TIME_PER_KB;
+        let player = town.join_from_the_beginning();
+        town.run(3.0 * events as f64);
+        let player = &town.players[player];
+        assert_eq!((player.events().len(), player.client.status().phase), (events, Phase::Live));
+    }
+}
