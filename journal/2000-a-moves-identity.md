@@ -24,4 +24,7 @@ After that, 30,000 seeds passed. The gate runs 900.
 
 **What is left.** Two identities can collide, about once in 2⁴⁰ for each move that is on its way. A session trusts that nobody else has sent a move which it made and has held back, unless its storage shows another writer. That matters only where the world has also forgotten the turn.
 
-**Tests.** `no_copy_of_an_outbox_doubles_or_reorders_a_move_or_reports_a_false_outcome`, which is simulated, and `an_outbox_of_the_first_format_loses_and_doubles_no_move_however_often_it_is_opened`, on bytes that commit 427adc4f wrote.
+**A move in a closed outbox** ended as forgotten, unsent, once its key had played in over 16 other sessions. A replica now also keeps the bare ranges of 240 earlier runs, at about 8 bytes each. That only moves the limit, as `known_issue_a_move_in_a_closed_outbox_is_lost_after_many_sessions_elsewhere` shows.
+Three cures were reasoned through and fail. A stored mark of "unsent" is false in a restored copy. A coarse filter of old identities cannot tell a session's unsent move from its last sent one. And with no limit, 10,000 daily players would outgrow the largest snapshot in about nine years.
+
+**Tests.** `a_move_in_a_closed_outbox_outlasts_the_outcomes_of_many_sessions_elsewhere`, `no_copy_of_an_outbox_doubles_or_reorders_a_move_or_reports_a_false_outcome`, which is simulated, and `an_outbox_of_the_first_format_loses_and_doubles_no_move_however_often_it_is_opened`, on bytes that commit 427adc4f wrote.

@@ -6,6 +6,12 @@
 
 **The cause.** The call returns before the sync, so that a frame never waits for the disk.
 
-**The fix.** It is still open by default. `flush` now waits for the disk. A sync in every call was measured and not adopted: on a busy virtual disk, 500 appends of 40 bytes took a median of 0.007 ms, and their syncs 0.24 ms, with 2.1 ms at worst. That would hold one player to about 4,000 moves a second there, and stall a frame on a slower disk.
+**The fix.** The call syncs the file itself, and the thread that did so is gone. If the sync fails, the call fails and its entry is cut off again. Notes of outcomes are synced with the next move, since to lose one only repeats an outcome.
 
-**Tests.** `known_issue_a_power_cut_just_after_the_call_loses_a_move`.
+**A failed cure** was a `flush` for the game to call, which left the default unsafe. It was never released, and is removed.
+
+**The cost.** On a busy virtual disk, 500 appends of 40 bytes took a median of 0.007 ms, and their syncs 0.24 ms, with 2.1 ms at worst. That holds one player to about 4,000 moves a second there, and can stall a frame on a slower disk.
+
+**The test** is `a_power_cut_just_after_the_call_loses_no_move`.
+
+**Still open in a page.** A page's main thread has no storage that is durable within a call, so a crash of the browser loses the last moves that were not sent. The test is "known_issue: a move that was not sent outlasts a crash of the browser".

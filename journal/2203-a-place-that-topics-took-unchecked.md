@@ -12,4 +12,5 @@
 
 **The cost** is a checkpoint and the rounds after it, for such places alone. If no gateway retains those, the client gets a `lost` gap, as a member's reader does.
 
-**Still open.** After a restored backup a client serves a place that has no checksum, which a member refuses: `known_issue_a_client_serves_a_place_with_no_checksum_after_a_restored_backup`.
+**A place with no checksum** was still served after a restored backup, although a member refuses it. A client now ends with `checksum_needed` if the ledger at that position says that a folder was trusted. A client of topics takes the whole stream until then, at the same cost.
+The tests are `a_client_serves_no_place_without_a_checksum_after_a_restored_backup` and `a_bare_position_is_served_until_a_backup_is_restored_and_is_then_refused_with_words`.

@@ -12,4 +12,7 @@
 
 **The cost** is memory that grows with the keys, by an estimated 16 bytes each. A Bloom filter would bound that, but a false match would make a new key unusable for good.
 
-**Still open** is a retry from a run that has stored nothing. It would have to replay ten minutes of the world before its first keyed call.
+**A run that has stored nothing** could still double an event. Nothing tells its retry from a first call, so to call every doubtful one unknown would end all keyed calls in a busy world.
+Instead, ledger version 2 keeps six bytes of each key whose receipt it drops, for the rest of the ten minutes. An event with such a key is void, and its call ends as unknown. If 2²¹ are kept, no keyed event counts until some expire.
+That costs nothing below 109 keyed events a second, about 7 MB of each checkpoint at 2,000, and 12 MiB at most. These sizes are computed.
+The test is `a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_many_keys`.

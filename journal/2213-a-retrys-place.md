@@ -10,5 +10,8 @@
 
 **The test** is `a_retry_gets_the_first_calls_receipt`, in `crates/client/tests/stories`.
 
-**Still open.** A later visit that begins after the event gets the place without its checksum. The test is `known_issue_a_retry_at_a_later_visit_gets_a_place_with_no_checksum`.
-So does a member whose log lacks the event, as `known_issue_the_retry_of_an_event_that_the_log_lacks_gets_a_place_with_no_checksum` shows.
+**A later visit, and a member whose log lacks the event,** still got no checksum. Ledger version 2 keeps that of each round with a keyed event, for a little over ten minutes, and members and clients both ask it.
+One checksum for each key would have changed the log's format too. One for each round adds a computed 50 kB to a checkpoint at most, with rounds of 100 ms.
+The tests are `a_retry_at_a_later_visit_gets_the_first_place` and `the_retry_of_an_event_that_the_log_lacks_gets_the_first_place`.
+
+**Still open.** A member honours its last 1,024 keys for longer than it must. If its log has dropped such an event too, the place has no checksum: `known_issue_a_key_outlasts_the_checksum_of_its_receipt`.

@@ -6,6 +6,7 @@
 
 **The cause.** The client's place stands, and a head that is behind looks like a gateway that is.
 
-**The fix.** **None yet.** The client is told `given_up` once an event comes with an earlier time, so no event gets a wrong one.
+**The fix.** A client that heeds the time keeps up to 4,096 of the rounds that it has proved, with four bytes of each chain. Another chain for one of them proves another run, and it ends with `given_up`. It says `holding` while its gateways are before its time.
+A time limit was not used, since it would tell a client at a lagging gateway that true rounds were given up.
 
-**The test** is `known_issue_a_restore_that_loses_only_empty_rounds_stops_a_clients_clock`, in `crates/client/tests/stories`.
+**The test** is `a_restore_that_loses_only_empty_rounds_does_not_stop_a_clients_clock_untold`, in `crates/client/tests/stories`.

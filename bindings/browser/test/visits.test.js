@@ -66,6 +66,22 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     assert.deepEqual(await play(await chromium.load(page), printed.link), ["bye", ...Array.from({ length: made }, (_, it) => String(it))]);
   });
 
+  it("known_issue: a move that was not sent outlasts a crash of the browser", async () => {
+    const { printed } = await daemon("host");
+    // The browser may happen to write its storage just in time.
+    const crashThrice = async () => {
+      for (const text of ["one", "two", "three"]) {
+        const folder = newFolder();
+        const first = await chromium.lasting(folder);
+        await play(first.page, printed.link);
+        await first.page.evaluate((text) => void (game.moves.say(text), game.peer.close()), text);
+        await first.kill();
+        assert.ok((await play((await chromium.lasting(folder)).page, printed.link)).includes(text), "the move is lost");
+      }
+    };
+    await assert.rejects(crashThrice, /the move is lost/);
+  });
+
   it("a game goes back when its host does, and plays on", async () => {
     const [first, backup, page] = [await daemon("host"), newFolder(), await chromium.tab()];
     await play(page, first.printed.link);
@@ -140,6 +156,23 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
       return mayDial(url);
     }, [printed.link, `https://${gateway}/with-other-certificates`]);
     assert.equal(mayDial, true);
+  });
+
+  it("five dead gateways cost a page few more failed handshakes than one does", async () => {
+    const dials = await (await chromium.tab()).evaluate(async () => {
+      const { byWebTransport, mayDial } = await import("/webtransport.js");
+      let [now, dials] = [0, 0];
+      performance.now = () => now;
+      globalThis.WebTransport = class {
+        ready = Promise.reject(dials++);
+        closed = this.ready;
+      };
+      for (; now < 100_000; now += 1000) {
+        for (const url of "abcde") if (mayDial(url)) await new Promise((resolve) => byWebTransport(url, [], resolve));
+      }
+      return dials;
+    });
+    assert.ok(dials > 5 && dials <= 10, `${dials} handshakes`);
   });
 
   it("a page gets through although Chromium delays its handshakes for the failed ones", async () => {

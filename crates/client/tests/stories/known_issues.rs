@@ -1,4 +1,4 @@
-//! The rows of `docs/known-issues.md` that concern clients. Journals 1361, 1480 and 1880 have the reasons.
+//! The rows of `docs/known-issues.md` that concern clients. Journals 1361, 1480, 1880 and 2213 have the reasons.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -79,4 +79,19 @@ fn known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s() {
 fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine() {
     let (_, heads) = cost_of_a_hundredth(1);
     assert!(heads <= 5, "it checks {heads} heads a second");
+}
+
+#[test]
+#[should_panic(expected = "only the log has the checksum")]
+fn known_issue_a_key_outlasts_the_checksum_of_its_receipt() {
+    let mut town = Town::of(1);
+    for key in 0..200 {
+        town.houses[0].peer.publish(town.now, "a bid".into(), Some(&[key]), false).unwrap();
+        town.run(0.2);
+    }
+    town.run(600.0);
+    assert!(town.houses[0].peer.receipts_chain(Position(1)).is_some());
+    town.run(100.0);
+    let chain = town.houses[0].peer.receipts_chain(Position(1));
+    assert!(chain.is_some(), "only the log has the checksum");
 }

@@ -201,6 +201,19 @@ fn known_issue_a_move_in_a_closed_outbox_is_lost_after_many_sessions_elsewhere()
     reopen_after(RUNS_KEPT + 2);
 }
 
+/// Journal 2652 says why there is no cure.
+#[test]
+#[should_panic(expected = "the move is made again")]
+fn known_issue_a_restored_outbox_makes_a_move_again_that_a_recovery_gave_up() {
+    let mut tab = Tab::open(None, 1, None);
+    tab.play(1);
+    let backup = tab.stored();
+    tab.finish(&mut Vec::new());
+    let mut restored = Tab::open(Some(&backup), 9, None);
+    restored.finish(&mut Vec::new());
+    assert!(restored.turns.is_empty(), "the move is made again");
+}
+
 /// Returns the last session's snapshot.
 fn play_elsewhere(sessions: usize, log: &mut Vec<Bytes>) -> Option<Bytes> {
     let mut snapshot = None;
