@@ -8,9 +8,9 @@ import type { Pipe, Receive } from "./dial.js";
 
 /**
  * The pause after each failure in a row. The gateway that was heard last has pauses of its own, and all others share
- * theirs, or else five dead gateways would count five times. Those are longer while the page still hears a gateway.
+ * theirs, or else five dead gateways would count five times. Those are longer while the page has a likelier gateway.
  */
-const PAUSES_S = { one: [1, 3, 8, 20], several: [1, 2, 4, 12, 30], whileServed: [4, 16, 60, 120] };
+const PAUSES_S = { one: [1, 3, 8, 20], oneOfMany: [3, 20], several: [1, 2, 4, 12, 30], lessLikely: [4, 16, 60, 120] };
 /** A gateway speaks every 0.4 s. */
 const SILENCE_MS = 1500;
 const MEMORY_MS = 300_000;
@@ -23,6 +23,12 @@ const unclaimed = new Map<string, WebTransport>();
 const opening = new Set<string>();
 const lastHeard = { url: "", at: -Infinity };
 
+function pausesOf(group: string[], isOutage: boolean): number[] {
+  if (group[0] === lastHeard.url) return failures.size > 2 ? PAUSES_S.oneOfMany : PAUSES_S.one;
+  if (isOutage && group.length === 1) return PAUSES_S.one;
+  return lastHeard.url ? PAUSES_S.lessLikely : PAUSES_S.several;
+}
+
 export function mayDial(url: string): boolean {
   if (!failures.has(url) || unclaimed.has(url)) return true;
   const [now, isLastHeard] = [performance.now(), url === lastHeard.url];
@@ -32,8 +38,7 @@ export function mayDial(url: string): boolean {
   const [last, isOutage] = [Math.max(...times), now - lastHeard.at > SILENCE_MS];
   // A page that has just lost its gateway gets a try at once.
   if (times.length === 0 || (isOutage && last < lastHeard.at)) return true;
-  const inOutage = group.length === 1 ? PAUSES_S.one : PAUSES_S.several;
-  const pauses = isOutage || isLastHeard ? inOutage : PAUSES_S.whileServed;
+  const pauses = pausesOf(group, isOutage);
   // The one that failed last lets the rest of its group go first.
   const deferenceMs = group.length > 1 && failures.get(url)!.includes(last) ? REDIAL_MS : 0;
   return now - last >= 1000 * pauses[Math.min(times.length, pauses.length) - 1] + deferenceMs;

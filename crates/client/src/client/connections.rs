@@ -24,8 +24,8 @@ use crate::{Address, ConnectionId};
 /// failed in a row, since the client's own line is then the likely cause.
 const PATIENCE: Duration = Duration::from_millis(800);
 const MOST_DOUBLINGS: u32 = 4;
-/// It doubles further while bytes come this fast, since a move may start a replay afresh. The last patience takes the
-/// largest round at this rate.
+/// While bytes come this fast, it doubles until it takes the largest round. It then also begins with those four
+/// doublings if a move would start the replay afresh.
 const FLOWING: (f64, u32) = (4096.0, 11);
 /// Ten beats, or the time for a dial.
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
@@ -302,7 +302,9 @@ impl Connections {
         let patience = |most| PATIENCE * (1 << (self.swaps / 2).min(most));
         let bytes = self.server().map_or(0, |it| it.received.saturating_sub(watch.received));
         let earned = Duration::from_secs_f64(bytes as f64 / FLOWING.0);
-        Some(watch.since + earned.clamp(patience(MOST_DOUBLINGS), patience(FLOWING.1)))
+        let costs_replay = self.standby().is_some_and(|it| !it.is_of_same_run);
+        let head_start = if costs_replay { 1 << MOST_DOUBLINGS } else { 1 };
+        Some(watch.since + earned.clamp(patience(MOST_DOUBLINGS), patience(FLOWING.1) * head_start))
     }
 
     /// Applies the module's rule.

@@ -125,7 +125,10 @@ impl Client {
 
     /// Reads from another start. Items that were not read yet are dropped.
     pub fn restart(&mut self, now: Time, start: Start) {
-        self.hands.inbox = Inbox::default();
+        // Nothing compares the run of its old place any more, so its receipts may be of a lost one.
+        let cut =
+            std::mem::take(&mut self.hands.inbox).cut.filter(|it| Start::After(it.0) == start);
+        self.hands.outbox.keys.go_back(cut.map_or(Position(0), |it| it.0.position));
         self.ended.take_if(|it| {
             matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory | Ended::ChecksumNeeded(_))
         });

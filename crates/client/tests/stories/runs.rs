@@ -433,3 +433,24 @@ fn no_client_follows_a_fork_from_before_the_trustees_of_its_link() {
         }
     }
 }
+
+#[test]
+fn a_restart_during_a_restore_keeps_no_receipt_of_a_lost_event() {
+    let mut town = Town::of(1);
+    let backup = town.houses[0].log.clone();
+    let player = town.join(town.config(Start::Recent));
+    let call = |town: &mut Town| {
+        let client = &mut town.players[player].client;
+        let ticket = client.publish(town.now, "once".into(), Some(b"key")).unwrap();
+        town.run(20.0);
+        town.players[player].answers[&ticket].unwrap().unwrap()
+    };
+    call(&mut town);
+    town.players[player].is_asleep = true;
+    town.restore(backup);
+    town.chatter(30.0, 10);
+    town.players[player].client.restart(town.now, Start::Recent);
+    town.players[player].is_asleep = false;
+    let receipt = call(&mut town);
+    assert_eq!(town.houses[0].events[receipt.position.0 as usize - 1].payload, "once");
+}

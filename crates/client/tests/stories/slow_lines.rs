@@ -45,7 +45,7 @@ fn a_client_gets_past_a_burst_that_takes_its_line_longer_than_its_patience() {
         town.run(8.0);
         town.time_per_kb = TIME_PER_KB;
         let player = town.join_from_the_beginning();
-        town.run(3.0 * events as f64);
+        town.run(1.2 * events as f64);
         let player = &town.players[player];
         assert_eq!((player.events().len(), player.client.status().phase), (events, Phase::Live));
     }
