@@ -36,7 +36,6 @@ pub(crate) trait Host {
     fn versions(&self) -> RangeInclusive<u32>;
 
     /// Has `load`, `save` and `run` use the state of the topic with this place among the game's, or else the player's own.
-    #[cfg(feature = "member")]
     fn turn_to(&mut self, _place: Option<usize>) {
         unreachable!("only a game in a shell has topics")
     }
