@@ -6,7 +6,7 @@ import { cpSync, existsSync } from "node:fs";
 
 const TARGET = "wasm32-unknown-unknown";
 
-for (const name of ["builtins", "loans", "rules", "session", "state"]) cpSync(`../node/src/${name}.ts`, `src/${name}.ts`);
+for (const name of ["builtins", "loans", "rules", "session", "state", "values"]) cpSync(`../node/src/${name}.ts`, `src/${name}.ts`);
 
 const libraries = execFileSync("rustc", ["--print", "target-libdir", "--target", TARGET], { encoding: "utf8" });
 const hasTarget = existsSync(libraries.trim());

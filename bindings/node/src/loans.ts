@@ -1,182 +1,159 @@
 /**
  * The objects that a running rule has stored, until the state copies them.
  *
- * Each stays the very object that the rule has, so that `===` and the rule's own variables work. It is altered to
- * act as a stored object does: it inherits nothing, and its keys are sorted. When the rule ends it is put back as it
- * was, since it may be one of the program's constants.
+ * Each stays the rule's own object, so it acts as in any other JavaScript. It may be one of the program's constants,
+ * so its contents are noted when the state first sees it, and put back when the rule ends.
  */
 
-/** Keeping the keys sorted in place takes quadratic time, so a larger object is read through a proxy. */
-const MAX_SORTED_KEYS = 100;
-/** An array may have holes until its rule ends, but a loop over billions of them would stop every game. */
-const MAX_HOLES = 2 ** 20;
-/** A rule may store `new Array(size)`, and then fill it. */
-const MAX_EMPTY_ARRAY = 2 ** 24;
+import { define, isObject, namedKeys, requireFewHoles, targets } from "./values.js";
 
-/** `{ ...borrowed }` copies this key too. It has the order in which the fields were added, which a snapshot keeps. */
-export const ORDER = Symbol("order");
+/** After so many of its fields and items, a value is searched no more for new parts. A loop over it thus stays linear. */
+const MAX_SEARCHED = 10_000;
+const INHERITED = new Set(Object.getOwnPropertyNames(Object.prototype));
+const INHERITED_IN_TEXT = new RegExp([...INHERITED].join("|"), "gi");
 
-export const isObject = (value: unknown): value is object => typeof value === "object" && value !== null;
-export const isIndex = (key: string): boolean => String(Number(key) >>> 0) === key && Number(key) < 2 ** 32 - 1;
-export const hole = (): TypeError => new TypeError("an array in the state cannot have holes");
+/** Each borrowed object, with a shallow copy of it if it is to be put back. */
+const loans = new Map<object, object | undefined>();
+/** How many fields and items have been searched again, for each value that the rule has stored. */
+const searched = new Map<object, number>();
+/** For the objects of a sorted copy, the order in which a snapshot has their keys. */
+const orders = new Map<object, string[]>();
+/** The names such as `constructor` that the rule has been given as data, in lower case. Most rules get none. */
+const hidden = new Set<string>();
 
-/** The object behind each proxy. */
-export const targets = new WeakMap<object, object>();
+const isHidden = (key: string | symbol): boolean => hidden.has(String(key).toLowerCase());
 
-export function sortedKeys(target: object): string[] {
-  const keys = Object.getOwnPropertyNames(target);
-  return keys.filter(isIndex).concat(keys.filter((key) => !isIndex(key)).sort());
-}
-
-/** Throws unless a snapshot would keep what is assigned to that key. */
-export function requireKey(target: object, key: string | symbol, value: unknown): asserts key is string {
-  if (typeof key === "symbol") throw new TypeError("the state cannot have a symbol for a key");
-  if (!Array.isArray(target)) return;
-  if (key !== "length" && !isIndex(key)) throw new TypeError(`${key} is no index of an array`);
-  if (Number(key === "length" ? value : key) > target.length + MAX_HOLES) throw hole();
-}
-
-export function define(target: object, key: string, value: unknown): boolean {
-  return Reflect.defineProperty(target, key, { value, writable: true, enumerable: true, configurable: true });
-}
-
-interface Loan {
-  prototype: object | null;
-  before: unknown[] | PropertyDescriptorMap;
-  /** An object's values, in the order in which they were added, which is that of a snapshot. */
-  values: Map<string, unknown>;
-  view?: object;
-  /** A copy that takes the place of an object that is frozen or sealed. */
-  standIn?: object;
-}
-
-const loans = new Map<object, Loan>();
-/** The prototypes of sorted copies, each with the order in which a snapshot has their keys. */
-const orders = new Map<object | null, string[]>();
-let hasEnded = false;
-
-/** Says that the rule has ended, so that copying its values borrows none of their parts. */
-export const stopBorrowing = (): void => void (hasEnded = true);
-
-// An assignment to a key that an object lacks reaches its prototype.
-const lentObject = new Proxy({}, { get: () => undefined, has: () => false, set: (_, key, value, to) => addField(to, key, value) });
-const lentArray = new Proxy(Object.create(Array.prototype), {
-  get: (inherited, key, array) => (key === "__proto__" ? undefined : Reflect.get(inherited, key, array)),
-  set(_, key, value, array) {
-    if (key === ORDER) return true;
-    requireKey(array, key, value);
-    return Array.isArray(array) && watchItem(array, key, borrow(value));
-  },
+/** Stands in for `Object.prototype` once a name is hidden. An assignment to a new key reaches it. */
+const hiding: object = new Proxy(Object.freeze({}), {
+  get: (plain, key, object) => (isHidden(key) ? undefined : Reflect.get(plain, key, object)),
+  has: (plain, key) => !isHidden(key) && key in plain,
+  set: (_, key, value, object) => define(object, key, borrow(value)),
 });
-
-/** An assignment to an index that an array has would reach no trap, so each is an accessor. */
-function watchItem(array: unknown[], index: string | number, item: unknown): boolean {
-  const set = (value: unknown) => void (item = borrow(value));
-  return Reflect.defineProperty(array, index, { get: () => (loans.has(array) && !hasEnded ? borrow(item) : item), set, enumerable: true, configurable: true });
-}
 
 export function isData(value: object): boolean {
   const prototype = Object.getPrototypeOf(value);
-  return prototype === Object.prototype || prototype === null || prototype === lentObject || orders.has(prototype);
+  return prototype === Object.prototype || prototype === null || prototype === hiding;
 }
 
-/** A copy of a state for a migration. It is nobody's constant, so it needs no loans, which take far more memory. */
-export function sortedCopy(value: any, prototypes = new Map<string, object>()): any {
-  if (!isObject(value)) return value;
-  if (Array.isArray(value)) return Object.setPrototypeOf(value.map((it) => sortedCopy(it, prototypes)), lentArray);
-  const keys = Object.keys(value);
-  const shape = JSON.stringify(keys);
-  if (!prototypes.has(shape)) orders.set(prototypes.set(shape, Object.create(lentObject)).get(shape)!, keys);
-  const copy = Object.create(prototypes.get(shape)!);
-  for (const key of [...keys].sort()) define(copy, key, sortedCopy(Reflect.get(value, key), prototypes));
-  return copy;
+function hideFrom(object: object): void {
+  if (hidden.size > 0 && Object.getPrototypeOf(object) === Object.prototype) Reflect.setPrototypeOf(object, hiding);
 }
+
+function hide(name: string): void {
+  const isFirst = hidden.size === 0;
+  hidden.add(name.toLowerCase());
+  if (isFirst) for (const object of loans.keys()) hideFrom(object);
+}
+
+/** Lets the rule use a string that it reads from the state as an ordinary key of what it stores. */
+export const allowKey = (key: string): void => void (INHERITED.has(key) && hide(key));
+/** Does the same for any part of a text that a player has sent. */
+export const allowKeysIn = (text: string): void => text.match(INHERITED_IN_TEXT)?.forEach(hide);
 
 export const isBorrowed = (value: object): boolean => loans.has(value);
 
-/** An object's keys, in the order in which a snapshot has them. */
-export function savedKeys(value: object): string[] {
-  const added = loans.get(value)?.values;
-  const first = added?.size ? added.keys() : orders.get(Object.getPrototypeOf(value));
-  if (first) return [...new Set([...first, ...Object.keys(value)])];
-  const keys = Object.keys(value);
-  const order: string[] = (Reflect.get(value, ORDER) ?? []).filter((it: string) => !isIndex(it) && Object.hasOwn(value, it));
-  const sorted = [...order].sort();
-  const start = keys.indexOf(sorted[0]);
-  return sorted.every((it, at) => keys[start + at] === it) ? keys.map((it, at) => order[at - start] ?? it) : keys;
-}
-
-/** A value that the running rule has stored, as the rule reads it. */
-export function borrow(value: any): any {
+/** Notes each part of a value that has not been noted yet. The rule is storing it, or reading it back. */
+export function borrow<T>(value: T): T {
   if (!isObject(value) || targets.has(value)) return value;
-  const loan = loans.get(value);
-  if (loan) return loan.standIn ? borrow(loan.standIn) : (loan.view ?? value);
-  const isArray = Array.isArray(value);
-  if (isArray && value.length > MAX_EMPTY_ARRAY && value.length > MAX_EMPTY_ARRAY + Object.keys(value).length) throw hole();
-  const made: Loan = { prototype: Object.getPrototypeOf(value), before: [], values: new Map() };
-  loans.set(value, made);
-  if (made.prototype === lentArray || orders.has(made.prototype)) return value; // it is a sorted copy
-  made.before = isArray ? value.slice() : Object.getOwnPropertyDescriptors(value);
-  if (!isArray && !isData(value)) return value; // it is refused, if it is still there when the rule ends
-  if (!Reflect.setPrototypeOf(value, isArray ? lentArray : lentObject)) return borrow((made.standIn = isArray ? value.slice() : { ...value }));
-  if (isArray) value.forEach((item, at) => watchItem(value, at, item));
-  else {
-    made.values = new Map(savedKeys(value).map((key) => [key, Reflect.get(value, key)]));
-    placeLast(value, Object.keys(value).sort());
+  let count = searched.get(value) ?? 0;
+  if (count > MAX_SEARCHED) return value;
+  const [left, seen]: [object[], Set<object>] = [[value], new Set()];
+  for (let object; (object = left.pop()); ) {
+    const isNew = !loans.has(object);
+    if (!isNew && (count > MAX_SEARCHED || seen.has(object))) continue;
+    const parts = partsOf(object);
+    if (isNew) {
+      loans.set(object, shallowCopy(object));
+      hideFrom(object);
+    } else {
+      seen.add(object);
+      count += parts.length;
+    }
+    for (let at = 0; at < parts.length; at++) {
+      const part = parts[at];
+      if (isObject(part) && !targets.has(part) && !(isNew && loans.has(part))) left.push(part);
+    }
   }
+  if (count > 0) searched.set(value, count);
   return value;
 }
 
-/** The object that has a value's contents. */
-export const unwrap = (value: any): any => targets.get(value) ?? loans.get(value)?.standIn ?? value;
+/** It runs no getter. */
+const ownValue = (object: object, key: string): unknown => Object.getOwnPropertyDescriptor(object, key)?.value;
 
-function addField(object: object, key: string | symbol, value: unknown): boolean {
-  if (key === ORDER) return true;
-  requireKey(object, key, value);
-  const loan = loans.get(object);
-  if (!loan || orders.has(loan.prototype)) return define(object, key, borrow(value)); // a copy that took its original's prototype
-  loan.values.delete(key);
-  loan.values.set(key, value);
-  if (!loan.view && loan.values.size > MAX_SORTED_KEYS) {
-    loan.view = new Proxy(object, { ownKeys: (it) => [...sortedKeys(it), ...Object.getOwnPropertySymbols(it)], set: (it, name, given) => Reflect.set(it, name, given) });
-    targets.set(loan.view, object);
-  }
-  const later = loan.view || isIndex(key) ? [] : Object.keys(object).filter((it) => it > key);
-  placeLast(object, [key, ...later]);
-  borrow(value);
-  return true;
+function partsOf(object: object): unknown[] {
+  if (!Array.isArray(object)) return isData(object) ? Object.getOwnPropertyNames(object).map((key) => ownValue(object, key)) : [];
+  requireFewHoles(object);
+  return object;
 }
 
-function placeLast(object: object, keys: string[]): void {
-  const { values } = loans.get(object)!;
-  if (keys.length > 1 && String([...values.keys()].slice(-keys.length)) !== String(keys)) {
-    Object.defineProperty(object, ORDER, { get: () => [...values.keys()], set() {}, enumerable: true, configurable: true });
-  }
-  for (const key of keys) {
-    const get = () => (loans.has(object) && !hasEnded ? borrow(values.get(key)) : values.get(key));
-    const set = function (this: object, value: unknown): void {
-      if (this === object) values.set(key, borrow(value));
-      else define(this, key, value); // it inherits from the object
-    };
-    Reflect.deleteProperty(object, key);
-    Object.defineProperty(object, key, { get, set, enumerable: true, configurable: true });
-  }
+function shallowCopy(object: object): object | undefined {
+  const prototype = Object.getPrototypeOf(object);
+  if (Array.isArray(object)) return Object.setPrototypeOf(([] as unknown[]).concat(object), prototype);
+  if (!isData(object)) return undefined; // it is refused, if it is still there when the rule ends
+  const isOrdinary = (key: string): boolean | undefined => {
+    const { writable, enumerable, configurable } = Object.getOwnPropertyDescriptor(object, key)!;
+    return writable && enumerable && configurable;
+  };
+  const canSpread = prototype === Object.prototype && Object.getOwnPropertyNames(object).every(isOrdinary);
+  return canSpread ? { ...object } : Object.create(prototype, Object.getOwnPropertyDescriptors(object));
 }
 
-/** Puts each borrowed object back as it was when it was stored. */
+function restoreItems(array: unknown[], before: unknown[]): void {
+  Reflect.set(array, "length", before.length);
+  for (let at = 0; at < before.length; at++) {
+    if (Object.is(array[at], before[at])) continue;
+    if (at in before) Reflect.set(array, at, before[at]);
+    else Reflect.deleteProperty(array, at);
+  }
+  for (const key of namedKeys(array)) Reflect.deleteProperty(array, key);
+}
+
+function restoreFields(object: object, before: object): void {
+  const [keys, wanted] = [Object.getOwnPropertyNames(object), Object.getOwnPropertyNames(before)];
+  if (keys.length === wanted.length && keys.every((key, at) => key === wanted[at] && Object.is(ownValue(object, key), ownValue(before, key)))) return;
+  if (Object.isExtensible(object)) for (const key of keys.reverse()) Reflect.deleteProperty(object, key);
+  for (const key of wanted) Reflect.defineProperty(object, key, Object.getOwnPropertyDescriptor(before, key)!);
+}
+
+/** Puts each borrowed object back as it was when it was noted. It stays borrowed. */
+export function restore(): void {
+  loans.forEach((before, object) => {
+    if (!before) return;
+    Reflect.setPrototypeOf(object, Object.getPrototypeOf(before));
+    if (Array.isArray(object)) restoreItems(object, before as unknown[]);
+    else restoreFields(object, before);
+  });
+  searched.clear();
+  hidden.clear();
+}
+
+/** Ends the rule's loans. */
 export function giveBack(): void {
-  for (const [object, { prototype, before }] of loans) {
-    if (![lentObject, lentArray].includes(Object.getPrototypeOf(object)) || !Reflect.setPrototypeOf(object, prototype)) continue;
-    if (Array.isArray(object)) {
-      object.length = 0;
-      object.length = (before as unknown[]).length;
-      (before as unknown[]).forEach((it, at) => (object[at] = it));
-    } else {
-      for (const key of Reflect.ownKeys(object)) Reflect.deleteProperty(object, key);
-      Object.defineProperties(object, before as PropertyDescriptorMap);
-    }
-  }
+  restore();
   loans.clear();
   orders.clear();
-  hasEnded = false;
+}
+
+/** A plain copy of a state for a migration, with sorted keys. It is nobody's constant, so it is not put back. */
+export function sortedCopy(value: any, shapes = new Map<string, string[]>()): any {
+  if (typeof value === "string") allowKey(value);
+  if (!isObject(value)) return value;
+  const copy = Array.isArray(value) ? value.map((it) => sortedCopy(it, shapes)) : {};
+  loans.set(copy, undefined);
+  if (Array.isArray(value)) return copy;
+  hideFrom(copy);
+  const keys = Object.keys(value);
+  const shape = JSON.stringify(keys);
+  if (!shapes.has(shape)) shapes.set(shape, keys);
+  orders.set(copy, shapes.get(shape)!);
+  keys.forEach(allowKey);
+  for (const key of [...keys].sort()) define(copy, key, sortedCopy(Reflect.get(value, key), shapes));
+  return copy;
+}
+
+/** An object's keys, in the order in which a snapshot has them. */
+export function savedKeys(value: object): string[] {
+  const first = orders.get(value)?.filter((key) => Object.hasOwn(value, key));
+  return first ? [...new Set([...first, ...Object.keys(value)])] : Object.keys(value);
 }

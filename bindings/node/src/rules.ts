@@ -1,8 +1,9 @@
 /** What a game supplies, and the shell that runs it as the native game layer orders. */
 
 import { markBuiltins } from "./builtins.js";
+import { allowKeysIn } from "./loans.js";
 import { warn } from "./platform.js";
-import { adopt, adoptState, type Changes, migrate, transact, undo, unwrap, wrap } from "./state.js";
+import { adopt, adoptState, type Changes, migrate, rehearse, transact, undo, unwrap, wrap } from "./state.js";
 
 /** Throw it to refuse a move. Its message is stored, so it must be the same at every peer. */
 export class Illegal extends Error {}
@@ -126,12 +127,12 @@ export class Shell {
     let count = 0;
     return (text) => {
       if (count++ === 0) markBuiltins();
-      return this.#obey(JSON.parse(text));
+      return this.#obey(JSON.parse(text), text);
     };
   }
 
-  #obey([order, index, ...rest]: any[]): string {
-    if (order === "run" || order === "guess") return this.#run(order === "guess", index, rest);
+  #obey([order, index, ...rest]: any[], text: string): string {
+    if (order === "run" || order === "guess") return this.#run(order === "guess", index, rest, text);
     if (order === "save") return JSON.stringify({ ...unwrap(this.states[index ?? 0]) });
     if (order === "load") this.#load(index, rest[0], rest[1]);
     for (const { changes, state, game } of order === "undo" ? this.#guesses.reverse() : []) {
@@ -147,16 +148,19 @@ export class Shell {
     this.states[index] = wrap(Object.setPrototypeOf(fields ?? adoptState(new game()), game.prototype));
   }
 
-  #run(isGuess: boolean, index: number, [rule, call, facts]: any[]): string {
+  #run(isGuess: boolean, index: number, [rule, call, facts]: any[], text: string): string {
     const [state, game] = [this.states[index], this.#games[index]];
     if (rule === "move" && !isMove(game, call)) return '"malformed"';
     const next = rule === "migrate" ? this.classes.get(game.version + 1) : undefined;
     const asked = { timers: [], told: [] };
-    const ctx = context(next ?? game, this.topics[index - 2] ?? this.topic, facts, asked);
+    const topic = this.topics[index - 2] ?? this.topic;
+    const ctx = context(next ?? game, topic, facts, asked);
     try {
       const changes = transact(() => {
         const [name, ...args] = call ?? [rule];
+        allowKeysIn(text);
         if (!next) return requireEnded(state[name](ctx, ...args));
+        rehearse(state, new next(), (fresh, old) => requireEnded(fresh.migrate(context(next, topic, facts, { timers: [], told: [] }), old)));
         this.#load(index, next.version, migrate(state, new next(), (fresh, old) => requireEnded(fresh.migrate(ctx, old))));
       });
       if (isGuess) this.#guesses.push({ changes, state, game });

@@ -6,7 +6,8 @@
  */
 
 import { Mark, requireUnchanged } from "./builtins.js";
-import { borrow, define, giveBack, hole, isBorrowed, isData, isObject, ORDER, requireKey, savedKeys, sortedCopy, sortedKeys, stopBorrowing, targets, unwrap } from "./loans.js";
+import { allowKey, borrow, giveBack, isBorrowed, isData, restore, savedKeys, sortedCopy } from "./loans.js";
+import { define, hole, isObject, namedKeys, requireKey, sortedKeys, targets, unwrap } from "./values.js";
 
 /** The levels of one value that a rule stores. */
 const MAX_VALUE_DEPTH = 64;
@@ -14,6 +15,8 @@ const MAX_VALUE_DEPTH = 64;
 const MAX_STATE_DEPTH = 1000;
 /** How deeply a game's methods may call each other. The engine's own limit differs from one run to the next. */
 const MAX_CALL_DEPTH = 1000;
+/** How many objects of the old state a migration may read in its rehearsal, where each needs a proxy. */
+const MAX_REHEARSED = 50_000;
 /** What `String.match` adds to its array, which a game does not mean to store. */
 const MATCH_KEYS = ["index", "input", "groups", "indices"];
 const ABSENT = Symbol();
@@ -28,6 +31,7 @@ interface Running {
   /** The game's class, once the rule has read `constructor`. */
   marks: Mark[];
   calls: number;
+  isRehearsal?: boolean;
 }
 
 let running: Running | undefined;
@@ -43,7 +47,6 @@ function write(target: any, key: string, value: unknown): void {
 
 function change(target: any, key: string | symbol, value: unknown): true {
   if (!running) throw new TypeError("only a rule may change the state; make a move instead");
-  if (key === ORDER) return true;
   requireKey(target, key, value);
   borrow(value);
   const before = running.changes.get(target) ?? new Map<string, unknown>();
@@ -92,7 +95,11 @@ function counted(method: (...args: unknown[]) => unknown): object {
 }
 
 function child(parent: object, value: unknown): unknown {
-  if (running && isObject(value) && !running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
+  if (running && typeof value === "string") allowKey(value);
+  if (!running || !isObject(value)) return wrap(value);
+  if (isBorrowed(value)) return borrow(value);
+  if (!running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
+  if (running.isRehearsal && running.depths.size > MAX_REHEARSED) throw new RangeError("the rehearsal is over");
   return wrap(value);
 }
 
@@ -116,7 +123,11 @@ const handler: ProxyHandler<any> = {
   },
   has: (target, key) => Object.hasOwn(target, key) || (!isData(target) && key in target),
   // An undone deletion changes the order of the keys, so they are given in a fixed one.
-  ownKeys: sortedKeys,
+  ownKeys(target) {
+    const keys = sortedKeys(target);
+    if (running) keys.forEach(allowKey);
+    return keys;
+  },
   set(target, key, value, proxy) {
     const isSetter = !Object.hasOwn(target, key) && key in target && isAccessor(target, key);
     return isSetter ? Reflect.set(target, key, value, proxy) : change(target, key, value);
@@ -130,7 +141,6 @@ const handler: ProxyHandler<any> = {
 /** A part of the state as games see it. */
 export function wrap<T>(value: T): T {
   if (!isObject(value)) return value;
-  if (isBorrowed(value)) return borrow(value);
   let proxy = proxies.get(value);
   if (!proxy) {
     proxies.set(value, (proxy = new Proxy(value, handler) as object));
@@ -156,7 +166,7 @@ export function adopt(given: unknown, room = MAX_VALUE_DEPTH): any {
 function adoptItems(items: unknown[], room: number): unknown[] {
   const copy = [];
   for (let at = 0; at < items.length; at++) copy.push(adopt(items[at], room - 1));
-  for (const key of Object.keys(items).slice(items.length)) if (!MATCH_KEYS.includes(key)) requireKey(items, key, null);
+  for (const key of namedKeys(items)) if (!MATCH_KEYS.includes(key)) requireKey(items, key, null);
   return copy;
 }
 
@@ -172,11 +182,28 @@ export function adoptFields(value: any, room = MAX_VALUE_DEPTH): object {
 /** A copy of a whole state's fields. */
 export const adoptState = (state: object): object => adoptFields(state, MAX_STATE_DEPTH);
 
+/**
+ * Within a rule, tries a migration on a copy that is behind proxies, only to note the constants that it stores.
+ * The migration proper gets plain data, which `structuredClone` takes, and in which nothing sees an assignment.
+ */
+export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): void {
+  const rule = running!;
+  running = { ...rule, changes: new Map(), depths: new Map(), isRehearsal: true };
+  try {
+    Object.values(fresh).forEach(borrow);
+    fill(wrap(fresh), wrap(adoptState(unwrap(old))));
+  } catch {
+    // Only the migration proper decides the outcome.
+  }
+  running = { ...rule, marks: running.marks };
+  requireUnchanged(running.marks);
+  restore();
+}
+
 /** Within a rule, has `fill` make a `fresh` state from a copy of the `old` one, and returns its fields. */
 export function migrate<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): object {
   Object.values(fresh).forEach(borrow);
   fill(wrap(fresh), sortedCopy(unwrap(old)));
-  stopBorrowing();
   running!.changes.delete(fresh); // its fields are no single values, and may be as deep as a state
   return adoptState(fresh);
 }
@@ -190,7 +217,6 @@ export function transact(rule: () => void): Changes {
     } finally {
       requireUnchanged(running.marks);
     }
-    stopBorrowing();
     adoptStored(changes);
     return changes;
   } catch (error) {

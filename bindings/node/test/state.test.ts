@@ -4,40 +4,11 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
-import { Game, Illegal, Shell } from "../src/rules.js";
-
-process.removeAllListeners("warning"); // these rules fail on purpose
+import { Copy, isTaken, patched, playing, told } from "./copies.js";
 
 const BUILTINS = [Object, Array, Function, String, Number].flatMap((it) => [it, it.prototype, it.prototype.toString]);
 const builtins = () => BUILTINS.map((it) => Reflect.ownKeys(it).map((key) => [key, Reflect.getOwnPropertyDescriptor(it, key)]));
 const deeper = <T>(frames: number, work: () => T): T => (frames > 0 ? [deeper(frames - 1, work)][0] : work());
-
-/** One program's copy of the game that `source` returns. */
-class Copy {
-  readonly shell: Shell;
-  version = 1;
-
-  constructor(readonly source: string) {
-    this.shell = new Shell(new Function("Game", "Illegal", `"use strict"; ${source}`)(Game, Illegal));
-  }
-
-  order = (...order: unknown[]) => this.shell.obey(JSON.stringify(order));
-  run = (rule: string, call: unknown, verb = "run", index = 0) => this.order(verb, index, rule, call, ["ann", "ann", 0, 0, null]);
-  play = (...args: unknown[]) => this.run("move", ["act", ...args]);
-  save = () => this.order("save");
-  seen = (index = 0) => JSON.stringify(this.shell.states[index]);
-
-  restarted(): Copy {
-    const copy = new Copy(this.source);
-    copy.shell.obey(`["load",0,${(copy.version = this.version)},${this.save()}]`);
-    return copy;
-  }
-}
-
-/** A game with one move, which takes `a` and `b`. */
-const playing = (body: string, members = "") =>
-  new Copy(`return class extends Game { static moves = { act: ["any", "any"] }; d = {}; l = []; ${members}; act(ctx, a, b) { ${body} } }`);
-const isTaken = (answer: string) => answer === "" || answer.startsWith('{"asked"');
 
 const KEYS = ["b", "a", "10", "9", "", "__proto__", "constructor", "prototype", "toString", "toJSON", "length", "error", "keys", "call", "moves"];
 const INDICES = [0, 0, 1, 2, -1, 0.5, 2 ** 31, 2 ** 32 - 2, 2 ** 32 - 1, 2 ** 32];
@@ -139,11 +110,26 @@ test("a program may add to a built-in object between rules", (t) => {
   assert.equal(game.play(0, 0), "");
 });
 
-test("an object that the same rule has stored is still the rule's own, and its keys are sorted", () => {
-  const game = playing(`const bid = { who: 1, coins: 2 }; this.l.push(bid); bid.at = 3;
-    this.d = {}; for (let at = a; at > 0; at--) this.d["k" + at] = at;
-    ctx.tell([this.l[0] === bid, Object.keys(this.l[0]), String(Object.keys(this.d)) === String(Object.keys(this.d).sort())]);`);
-  for (const keys of [3, 500]) assert.deepEqual(JSON.parse(game.restarted().play(keys, 0)).asked.told, [[true, ["at", "coins", "who"], true]]);
+test("a name that the state holds is an ordinary key too, in a rule and in a migration", () => {
+  const count = (from: string) => `this.n = {}; for (const name of ${from}) (this.n[name] ??= []).push(1)`;
+  for (const [from, key] of ["$.l", "Object.keys($.d)"].flatMap((from) => KEYS.map((key) => [from, key]))) {
+    const game = patched(playing(`if (b) { ${count(from.replace("$", "this"))} } else this.d[a] = this.l.push(a)`), count(from.replace("$", "old")));
+    assert.deepEqual([game.play(key, false), game.play(0, true)], ["", ""]);
+    assert(game.save().endsWith(`"n":{"${key}":[1]}}`), key);
+    assert.deepEqual([game.run("migrate", null), game.save()], ["", `{"n":{"${key}":[1]}}`]);
+  }
+});
+
+test("an object that the same rule has stored is still the rule's own, and its keys are sorted from the next rule on", () => {
+  const game = playing(`if (b) return ctx.tell(Object.keys(this.d));
+    const bid = { who: 1, coins: 2 }; this.l.push(bid); bid.at = 3;
+    const d = (this.d = {}); for (let at = a; at > 0; at--) this.d["k" + at] = at;
+    ctx.tell([this.l.at(-1) === bid, this.d === d, Object.keys(this.l.at(-1)), Object.keys(this.d)]);`);
+  for (const length of [3, 500]) {
+    const keys = Array.from({ length }, (_, at) => `k${length - at}`);
+    assert.deepEqual(told(game.play(length, false)), [true, true, ["who", "coins", "at"], keys]);
+    assert.deepEqual(told(game.play(length, true)), keys.sort());
+  }
 });
 
 test("an array refuses every key that its snapshot would drop, before a loop can meet it", () => {
@@ -157,7 +143,9 @@ test("a constant that a rule stores and then changes is the same for the next ru
   const stores = ["this.l = [it]", "this.l = [null]; this.l[0] = it", "this.l = [0]; this.l.fill(it)", "this.l = [0]; this.l.unshift(it)"];
   for (const [store, lock] of stores.flatMap((it) => ["", "Object.seal", "Object.freeze"].map((lock) => [it, lock]))) {
     const game = playing(`const it = this.constructor.SOLDIER; ${store}; this.l[0].hp += 5`, `static SOLDIER = ${lock}({ hp: 10 })`);
-    assert.deepEqual([game.play(0, 0), game.play(0, 0), JSON.parse(game.save()).l[0]], ["", "", { hp: 15 }]);
+    const [answer, stored] = lock === "Object.freeze" ? [/read only property 'hp'/, undefined] : [/^$/, { hp: 15 }];
+    for (const it of [game.play(0, 0), game.play(0, 0)]) assert.match(it, answer);
+    assert.deepEqual(JSON.parse(game.save()).l[0], stored);
   }
 });
 
@@ -175,16 +163,35 @@ test("a game's class may build a table at its first use", () => {
   assert.equal(playing("this.l = this.constructor.prices", "static get prices() { return (this.built ??= [7]); }").play(0, 0), "");
 });
 
-test("known_issue: an object that the same rule has stored is unchanged for Node's own comparison", () => {
-  const game = playing("const pot = (this.d = { wood: 1, gold: 2 }); ctx.tell(Object.getOwnPropertySymbols(pot).length)");
-  assert.throws(() => assert.deepEqual(JSON.parse(game.play(0, 0)).asked.told, [0]), assert.AssertionError);
+test("an inner part of a constant is as it was for the next rule, even if the constant is frozen", () => {
+  const rules = ["const hero = (this.d[a] = HERO); hero.bag.push(a)", "const { bag } = HERO; this.d[a] = HERO; bag.push(a)"];
+  for (const [rule, lock] of rules.flatMap((it) => ["", "Object.freeze"].map((lock) => [it, lock]))) {
+    const game = playing(`const { HERO } = this.constructor; ${rule}`, `static HERO = ${lock}({ bag: [] })`);
+    assert.deepEqual([game.play("a", 0), game.play("b", 0), JSON.parse(game.save()).d.b.bag], ["", "", ["b"]]);
+  }
 });
 
-test("known_issue: an inner part of a frozen constant is as it was for the next rule", () => {
-  const constant = "(globalThis.FROZEN_HERO ??= Object.freeze({ bag: [] }))";
-  const game = playing(`const hero = (this.d[a] = ${constant}); hero.bag.push(a)`);
+test("a constant that a migration stores and then changes is as it was for the next one", () => {
+  const migrations = ["this.d = old.d; this.d.x = START; this.d.x.gold++", "for (const it of [old.d]) { it.x = START; it.x.gold++; } this.d = old.d"];
+  for (const migration of migrations) {
+    const game = new Copy(`const START = { gold: 1 }; ${patched(playing("this.d.x = null"), migration).source}`);
+    for (const _ of ["predicted", "final"]) {
+      game.order("load", 0, 1, null);
+      assert.deepEqual([game.play(0, 0), game.run("migrate", null), game.save()], ["", "", '{"d":{"x":{"gold":2}}}']);
+    }
+  }
+});
+
+test("a refused move leaves no key on a constant array", () => {
+  const game = playing("this.l = this.constructor.ROW; this.l[a] = b", "static ROW = [0]");
+  for (const key of ["x", -1, 2 ** 32 - 2, "__proto__"]) game.play(key, {});
+  assert.deepEqual(game.shell.states[0].constructor.ROW, [0]);
+});
+
+test("known_issue: a constant that a rule changes before the state has seen it is as it was for the next rule", () => {
+  const game = playing("const hero = (this.d = {}); hero.bag = this.constructor.BAG; hero.bag.push(a)", "static BAG = []");
   assert.deepEqual([game.play("a", 0), game.play("b", 0)], ["", ""]);
-  assert.throws(() => assert.deepEqual(JSON.parse(game.save()).d.b.bag, ["b"]), assert.AssertionError);
+  assert.throws(() => assert.deepEqual(JSON.parse(game.save()).d.bag, ["b"]), assert.AssertionError);
 });
 
 test("a change through a setter is undone", () => {
