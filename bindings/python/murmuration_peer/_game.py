@@ -1,9 +1,9 @@
 """Wake-ups, the list of players, and showdowns."""
 
 import base64
-import heapq
+import bisect
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import MutableSequence, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any
 
@@ -28,18 +28,23 @@ class Timeline:
         position, so save the game only straight after an item that has one.
         """
         if time_ms not in self._wake_ups:
-            heapq.heappush(self._wake_ups, time_ms)
+            bisect.insort(self._wake_ups, time_ms)
 
-    def _take(self) -> Item | None:
-        """The next item for the game. The peer's own `Time` items only move the clock."""
+    def _peek(self) -> tuple[Item, MutableSequence[Any]] | None:
+        """The next item for the game, and its queue. The peer's own `Time` items only move the clock.
+
+        Take it with `del queue[0]`, and call nothing before the game has it. A signal's handler can
+        run after any call, and the item would be lost if that raised an error, as Ctrl-C does.
+        """
         while True:
             item = self._ready[0] if self._ready else None
             if isinstance(item, Event | Presence | Time):
                 self._time_ms = max(self._time_ms, item.time_ms)
             if self._wake_ups and self._wake_ups[0] <= self._time_ms:
-                return Time(heapq.heappop(self._wake_ups))
-            if item is None or not isinstance(self._ready.popleft(), Time):
-                return item
+                return Time(self._wake_ups[0]), self._wake_ups
+            if not isinstance(item, Time):
+                return None if item is None else (item, self._ready)
+            del self._ready[0]
 
 
 @dataclass(frozen=True)
