@@ -26,6 +26,10 @@ class _Running(threading.local):
     loans: dict[int, Loan]
     adopt_key: Callable[[Any, int], Any]
     """Copies a key at once, since a dictionary cannot swap one for an equal one later."""
+    removed_keys: set[int]
+    """The keys and the members of sets that the rule has removed, whose hashes may change now."""
+    cached: set[Any] | None = None
+    """The cached values that the rule has read from records which are not stored."""
 
 
 running = _Running()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import itertools
 from collections import UserDict, UserList
 from collections.abc import (
@@ -15,27 +16,33 @@ from collections.abc import (
 )
 from typing import Any, SupportsIndex
 
-from ._changes import ABSENT, borrow, borrowers, open_changes, running
+from ._changes import ABSENT, PLAIN, borrow, borrowers, open_changes, running
 
 _ranks = itertools.count()
 
 
-class _View:
+class SetView:
     """A dictionary's keys or items. In a rule, its operators give a set that is sorted."""
 
     _mapping: Any
+    sorted_set: type[set[Any]]
 
     @classmethod
     def _from_iterable(cls, it: Iterable[Any]) -> Any:
-        return borrow(set(it))
+        return set(it) if running.changes is None else cls.sorted_set(it)
+
+    def __xor__(self: Any, other: Iterable[Any]) -> Any:
+        return self._from_iterable({*self} ^ {*other})
+
+    __rxor__ = __xor__
 
 
-class _Keys(_View, KeysView[Any]):
+class _Keys(SetView, KeysView[Any]):
     def __reversed__(self) -> Iterator[Any]:
         yield from reversed(self._mapping)
 
 
-class _Items(_View, ItemsView[Any, Any]):
+class _Items(SetView, ItemsView[Any, Any]):
     def __reversed__(self) -> Iterator[Any]:
         return ((key, self._mapping[key]) for key in reversed(self._mapping))
 
@@ -43,6 +50,10 @@ class _Items(_View, ItemsView[Any, Any]):
 class _StoredItems(_Items):
     def __iter__(self) -> Iterator[Any]:
         return iter(dict.items(self._mapping))
+
+
+def _may_change(key: Any) -> bool:
+    return any(map(_may_change, key)) if type(key) is tuple else type(key) in borrowers
 
 
 class StoredDict(dict[Any, Any]):
@@ -58,6 +69,10 @@ class StoredDict(dict[Any, Any]):
             if hasattr(self, "_order"):
                 changes.append((self._order, key, ABSENT, None, None))
                 self._order[key] = next(_ranks), key
+        elif type(key) not in PLAIN and _may_change(key):
+            key = copy.deepcopy(
+                key
+            )  # the note must find its item even if the rule's record changes
         changes.append((self, key, old, None, self.depth))
         dict.__setitem__(self, key, borrow(value))
 
@@ -70,6 +85,7 @@ class StoredDict(dict[Any, Any]):
         )
         del self._order[key]
         dict.__delitem__(self, key)
+        running.removed_keys.add(id(key))
 
     def pop(self, key: Any, *default: Any) -> Any:
         if key not in self:

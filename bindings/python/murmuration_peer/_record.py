@@ -7,8 +7,10 @@ import types
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, cached_property
-from typing import Any
+from typing import Any, ClassVar
 
+from ._bypass import watch_fields
+from ._cached import CachedProperty, kept_fields
 from ._changes import ABSENT, PLAIN, Loan, borrow, borrowers, open_changes, running
 from ._containers import StoredDict, make_dict
 from ._names import register
@@ -22,7 +24,8 @@ class Record:
     """The base of any class whose objects are kept in a game's state. It may be a dataclass."""
 
     # With a slot, Python refuses any other base that keeps data outside `__dict__`, such as `list`.
-    __slots__ = ("__dict__", "__unused__")
+    __slots__ = ("__computed__", "__dict__")
+    __caches__: ClassVar[frozenset[str]] = frozenset()
     __hash__ = None  # type: ignore[assignment]
 
     def __init_subclass__(cls) -> None:
@@ -35,6 +38,11 @@ class Record:
                 raise TypeError(f"set `{name}` in __init__, or name it in capitals if it is fixed")
             if isinstance(value, types.MemberDescriptorType):
                 delattr(cls, name)  # a slot's field then goes to `__dict__`, as all others do
+            if type(value) is cached_property:
+                setattr(cls, name, cached := CachedProperty(value.func))
+                cached.__set_name__(cls, name)
+        attributes = (pair for base in cls.__mro__ for pair in vars(base).items())
+        cls.__caches__ = frozenset(k for k, it in attributes if isinstance(it, cached_property))
         for name in ("__setattr__", "__delattr__"):
             if name in vars(cls):
                 setattr(cls, name, _noted(vars(cls)[name]))
@@ -43,10 +51,11 @@ class Record:
 
     def __repr__(self) -> str:
         # The default has an address, which would differ in a refusal's reason.
-        return f"{type(self).__name__}({', '.join(f'{k}={it!r}' for k, it in vars(self).items())})"
+        fields = (f"{name}={it!r}" for name, it in kept_fields(self).items())
+        return f"{type(self).__name__}({', '.join(fields)})"
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self)
+        return kept_fields(self)
 
 
 def _attributes(cls: type) -> dict[str, Any]:
@@ -102,30 +111,33 @@ class Fields(StoredDict):
     """A stored record's `__dict__`. It is sorted, as in a snapshot."""
 
     __slots__ = ("key", "kind")
-    kind: type
+    kind: type[Record]
     key: Any
     """The key or the member of a set that the record is part of, if there is one."""
 
     def __setitem__(self, name: Any, value: Any) -> None:
-        if running.changes is None and _is_cached(self.kind, name):
+        if running.changes is None and name in self.kind.__caches__:
             return  # the screen may read one, but what it has read is no part of the state
         if name not in self:
             require_field_name(name)
+            watch_fields(self.kind, [name])
         self._write(name, value)
 
     def __delitem__(self, name: Any) -> None:
         self._write(name, ABSENT)
 
     def _write(self, name: str, value: Any) -> None:
-        old, hashed = self.get(name, ABSENT), hash(self.key)
+        old = self.get(name, ABSENT)
         open_changes().append((self, name, old, None, self.depth))
+        key = None if id(self.key) in running.removed_keys else self.key
+        hashed = hash(key)
         if value is ABSENT:
             dict.__delitem__(self, name)
         else:
             dict.__setitem__(self, name, borrow(value))
         if old is ABSENT:
             self.reorder()
-        if hash(self.key) != hashed:
+        if hash(key) != hashed:
             raise changed_hash(self.kind)
 
     def become(self, fields: dict[str, Any]) -> None:
@@ -146,18 +158,11 @@ def require_field_name(name: Any) -> None:
         raise TypeError(f"a record cannot have a field named {name!r}")
 
 
-def field_names(record: Record) -> list[str]:
-    return sorted(vars(record))
-
-
-def _is_cached(kind: type, name: str) -> bool:
-    return any(isinstance(vars(base).get(name), cached_property) for base in kind.__mro__)
-
-
 def give_fields(record: Record, items: Iterable[tuple[str, Any]], depth: int | None) -> Any:
     """Makes a record a stored one, with fields that are given in sorted order."""
     fields = make_dict(items, depth, Fields)
     fields.kind, fields.key = type(record), None
+    watch_fields(type(record), fields)
     object.__setattr__(record, "__dict__", fields)
     return record
 
@@ -175,7 +180,8 @@ def records_in(key: Any) -> Iterator[Record]:
 def _borrow_record(record: Record) -> Loan:
     own = vars(record)
     if type(own) is not Fields:
-        names = field_names(record)
+        names = sorted(kept_fields(record))
+        watch_fields(type(record), names)
         # It counts as stored first, since it may contain itself.
         fields: Any = vars(give_fields(record, (), None))
         fields.refill({name: borrow(own[name]) for name in names})

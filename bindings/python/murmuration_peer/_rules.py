@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from typing import Any, ClassVar, TypeVar
 
 from ._arguments import read_move, signatures
+from ._bypass import watch_if_bypassed
+from ._cached import kept_fields, noting_reads
 from ._changes import Change, borrow
 from ._containers import LISTS
 from ._interpreter import rules_lock, with_spare_stack, within_about, within_exactly
@@ -38,7 +40,7 @@ def _for_json(value: Any) -> Any:
     if type(value) in LISTS or type(value) in SETS:
         return in_order(value) if type(value) is set else [*value]
     if isinstance(value, Record):
-        return vars(value)
+        return kept_fields(value)
     raise TypeError(f"JSON has no {type(value).__name__}")
 
 
@@ -171,7 +173,8 @@ def _lacked_stack(error: BaseException | None) -> bool:
 
 def _new_state(game: Any) -> Any:
     signatures(game)
-    return decode_record(game, encoder(game).fields(game(), MAX_STATE_DEPTH), game)
+    with noting_reads():
+        return decode_record(game, encoder(game).fields(game(), MAX_STATE_DEPTH), game)
 
 
 def _migrated(state: Game, game: type[Game], ctx: Context, limit: _Limit) -> Any:
@@ -194,6 +197,8 @@ class Shell:
             if older.version != game.version - 1:
                 raise TypeError(f"the version of {game.__name__} must be {older.version + 1}")
             self.classes[older.version] = older
+        for game in self.classes.values():
+            watch_if_bypassed(game)
         # A later version's mistakes must not wait for its activation.
         states = with_spare_stack(lambda: [*map(_new_state, self.classes.values())])
         self.versions = [min(self.classes), newest.version]

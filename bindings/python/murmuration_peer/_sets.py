@@ -7,8 +7,9 @@ import itertools
 from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, MutableSet
 from typing import Any, SupportsIndex
 
+from ._cached import kept_fields
 from ._changes import ABSENT, Loan, borrow, borrowers, open_changes, running
-from ._containers import StoredList, restorer
+from ._containers import SetView, StoredList, restorer
 from ._record import Record, records_in
 
 
@@ -22,7 +23,7 @@ def _content(item: Any) -> tuple[Any, ...]:
         kind = type(item)
         return (
             kind.__name__,
-            _content(sorted(vars(item).items())),
+            _content(sorted(kept_fields(item).items())),
             kind.__module__,
             kind.__qualname__,
         )
@@ -48,7 +49,7 @@ def in_order(members: Iterable[Any]) -> list[Any]:
 
 
 class SortedSet(set[Any]):
-    """A built-in set for a rule: a move's argument, or what `copy` makes of a stored one."""
+    """A built-in set for a rule: a move's argument, or one made from a stored set or from keys."""
 
     def __iter__(self) -> Iterator[Any]:
         return iter(in_order(set.__iter__(self)))
@@ -112,6 +113,7 @@ class StoredSet(MutableSet[Any]):
         if (own := self._items.get(value, ABSENT)) is not ABSENT:
             open_changes().append((self._items, own, own, None, None))
             del self._items[own]
+            running.removed_keys.add(id(own))
 
     def clear(self) -> None:
         self.difference_update(self._items)
@@ -153,7 +155,17 @@ class StoredSet(MutableSet[Any]):
         self.difference_update(self.difference(self.intersection(*others)))
 
     def symmetric_difference_update(self, other: Iterable[Any]) -> None:
-        self.__ixor__(SortedSet(other))
+        for item in SortedSet(other):
+            (self.discard if item in self else self.add)(item)
+
+    # The other set may be this one's original, so it is read to its end first.
+    def __isub__(self, other: Iterable[Any]) -> Any:
+        self.difference_update(other)
+        return self
+
+    def __ixor__(self, other: Iterable[Any]) -> Any:  # type: ignore[misc]
+        self.symmetric_difference_update(other)
+        return self
 
 
 class _BorrowedSet(StoredSet):
@@ -171,5 +183,6 @@ def _borrow_set(items: set[Any]) -> Loan:
     return _BorrowedSet(items), restorer(items)
 
 
+SetView.sorted_set = SortedSet
 borrowers.update({set: _borrow_set, SortedSet: _borrow_set})
 SETS = frozenset({set, SortedSet, StoredSet, _BorrowedSet})

@@ -13,10 +13,11 @@ from collections.abc import Callable, Hashable, Iterable
 from typing import Any
 
 from . import _names
+from ._cached import kept_fields
 from ._changes import ABSENT, PLAIN, Change, borrow, give_back, running
 from ._containers import LISTS, StoredDict, StoredList, make_dict
 from ._interpreter import with_spare_stack
-from ._record import Record, changed_hash, field_names, give_fields, records_in, require_field_name
+from ._record import Record, changed_hash, give_fields, records_in, require_field_name
 from ._sets import SETS, StoredSet, in_order
 
 MAX_VALUE_DEPTH = 64
@@ -65,10 +66,10 @@ class Encoder:
         )
 
     def fields(self, record: Record, room: int | None) -> dict[str, Any]:
-        fields = vars(record)
+        fields = kept_fields(record)
         for name in () if room is None else fields:
             require_field_name(_checked(name))
-        names = field_names(record)
+        names = sorted(fields)
         return dict(zip(names, self._all(map(fields.get, names), room), strict=True))
 
     def _all(self, values: Iterable[Any], room: int | None) -> list[Any]:
@@ -141,10 +142,15 @@ def _decode_all(values: Iterable[Any], game: Any, depth: int) -> list[Any]:
 def _decode_keys(saved: list[Any], game: Any, depth: int) -> list[Any]:
     keys = _decode_all(saved, game, depth)
     for key in keys:
-        for record in () if type(key) in PLAIN else records_in(key):
-            fields: Any = vars(record)
-            fields.key = key
+        if type(key) not in PLAIN:
+            _claim_records(key)
     return keys
+
+
+def _claim_records(key: Any) -> None:
+    for record in records_in(key):
+        fields: Any = vars(record)
+        fields.key = key
 
 
 def _room(depth: int) -> int:
@@ -165,33 +171,46 @@ def transact(rule: Callable[[], object], game: Any = None) -> list[Change]:
         if type(key) in PLAIN:
             return _checked(key)
         (own,) = adopt({key: None}, game, depth - 1)
-        if isinstance(key, Record):  # the rule may go on to change its record
-            object.__setattr__(own, "__dict__", vars(borrow(key)))
+        for copy, record in (pairs := _paired_records(own, key)):
+            # The rule may go on to change its record.
+            object.__setattr__(copy, "__dict__", vars(borrow(record)))
+        if pairs:
             shared_keys.append((own, hash(own), depth))
         return own
 
     changes: list[Change] = []
-    shared_keys: list[tuple[Record, int, int]] = []
-    fields: list[tuple[Record, Any]] = []
+    shared_keys: list[tuple[Any, int, int]] = []
+    copies: list[tuple[Any, Any]] = []
     running.changes, running.loans, running.adopt_key = changes, {}, adopt_key
+    running.removed_keys, running.cached = set(), set()
     try:
         rule()
         running.changes = None
         for key, hashed, depth in shared_keys:
+            if id(key) in running.removed_keys:
+                continue
             if hash(key) != hashed:
-                raise changed_hash(type(key))
-            (own,) = adopt({key: None}, game, depth - 1)
-            fields.append((key, vars(own)))
+                raise changed_hash(type(next(records_in(key))))
+            copies.append((key, *adopt({key: None}, game, depth - 1)))
         _adopt_stored(changes, game)
-        for key, its in fields:
-            object.__setattr__(key, "__dict__", its)
+        for key, copy in copies:
+            for record, its_copy in _paired_records(key, copy):
+                object.__setattr__(record, "__dict__", vars(its_copy))
+            _claim_records(key)
     except BaseException:
         undo(changes)
         raise
     finally:
-        running.changes = None
+        running.changes = running.cached = None
         give_back()
     return changes
+
+
+def _paired_records(key: Any, twin: Any) -> list[tuple[Record, Record]]:
+    """The outermost records of a key, each with that of an equal key."""
+    if type(key) is tuple:
+        return [pair for parts in zip(key, twin, strict=True) for pair in _paired_records(*parts)]
+    return [(key, twin)] if isinstance(key, Record) else []
 
 
 def _adopt_stored(changes: list[Change], game: Any) -> None:

@@ -5,6 +5,7 @@ import importlib
 import json
 import logging
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from typing import Any
 
 import pytest
 from games import IMPORTS, Copy, deeper, generate, is_taken
+from plain import PlainGame, described, generate_plain
 
 from murmuration_peer import Peer, Session
 
@@ -82,6 +84,63 @@ def test_running_predicted_and_restarted_copies_of_generated_games_agree(
     assert taken > 1000
 
 
+def test_generated_rules_do_the_same_to_plain_objects_and_to_every_copy(module: Any) -> None:
+    taken = 0
+    for seed in range(int(os.environ.get("SEEDS", "40"))):
+        dice, source = random.Random(seed), generate_plain(seed)
+        plain, game = PlainGame(source), Copy(module(f"plain{seed}", source).Generated)
+        restarted = Copy(module(f"restarted{seed}", source).Generated)
+        game.load("null", index=1)
+        for _ in range(30):
+            guess, move = ([dice.randrange(it) for it in (16, 4, 4)] for _ in range(2))
+            where = f"{seed} {move} {source.split('def rule')[move[0] + 1]}"
+            for it in (guess, move):
+                game.run("move", ["act", *it], "guess", 1)
+            game.shell('["undo"]')
+            game.run("move", ["act", *move], "run", 1)
+            answer = restarted.load(game.save()).play(*move)
+            assert (game.play(*move), game.save()) == (answer, restarted.save()), where
+            news = json.loads(answer).get("asked", {}).get("told") if answer else []
+            assert news == plain.play(*move), where + answer
+            assert [*map(described, game.shell.states)] == [described(plain.state)] * 2, where
+            taken += is_taken(answer)
+    assert taken > 600
+
+
+def test_an_operator_on_a_stored_dictionarys_keys_changes_the_callers_set(playing: Any) -> None:
+    game = playing(
+        "self.d[a] = 0\nmine = same = set()\nsame |= self.d.keys() - {0}\nctx.tell(mine)"
+    )
+    assert told(game.play(1)) == [1]
+
+
+def test_a_record_may_change_its_hash_only_while_it_is_in_no_set(playing: Any) -> None:
+    body = """
+        units = self.d.setdefault(0, set())
+        if not units: return units.add(Unit(0))
+        unit = units.pop() if a else next(iter(units))
+        unit.x += 1
+        units.add(unit)"""
+    game = playing(body, "@dataclass(unsafe_hash=True)\nclass Unit(Record): x: int")
+    game.play()
+    for _ in range(2):
+        assert "must keep its hash" in game.play(False)
+        assert game.play(True) == ""
+    assert [it.x for it in game.state.d[0]] == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "self.d[0] = bid = {}\nctx.tell(self.d[0] is bid)",
+        "self.s = {1}\nmine = same = set()\nsame |= self.s\nctx.tell(mine == {1})",
+    ],
+)
+def test_known_issue_a_container_that_is_read_back_is_a_plain_one(playing: Any, rule: str) -> None:
+    assert told(playing(rule).play())
+
+
 def test_a_value_that_the_same_rule_has_stored_acts_as_a_stored_one(playing: Any) -> None:
     body = """
         mine = self.d["x"] = {}
@@ -126,8 +185,40 @@ def test_a_copy_of_a_record_keeps_what_a_rule_has_cached(playing: Any) -> None:
     assert game.play() == "" and "sword" in game.save()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_constant_brings_nothing_that_the_screen_has_cached(playing: Any) -> None:
+SHOP = """
+    class Item(Record):
+      cost = cached_property(lambda self: 5)
+      price = cached_property(lambda self: [2 * self.cost])
+      bag = cached_property(lambda self: [])
+      twin = cached_property(lambda self: SHIELD)
+    SWORD, SHIELD = Item(), Item()
+    SWORD.bag.append('gem')
+    SHIELD.marks = []"""
+
+
+@pytest.mark.parametrize(
+    ("rule", "stored"),
+    [
+        ("self.d = SWORD", ["bag"]),
+        ("self.e = SHIELD; self.d = SWORD", ["bag"]),
+        ("self.d = copy.deepcopy(SWORD)", ["bag"]),
+        ("SWORD.price; self.d = SWORD", ["bag", "cost", "price"]),
+        ("self.d = SWORD; self.d.price.append(1)", ["bag", "cost", "price"]),
+    ],
+)
+def test_a_constant_is_stored_alike_whatever_its_program_has_read(
+    playing: Any, rule: str, stored: list[str]
+) -> None:
+    saved = set()
+    for earlier_moves, screen in [([], ""), ([True, False], ""), ([], "; SWORD.price, SWORD.twin")]:
+        game = playing(f"if a: return SWORD.price\n{rule}", SHOP + screen)
+        assert {game.play(it) for it in [*earlier_moves, False]} == {""}
+        assert ([*vars(game.state.d)], game.state.d.bag) == (stored, ["gem"])
+        saved.add(game.save())
+    assert len(saved) == 1
+
+
+def test_a_constant_brings_nothing_that_the_screen_has_cached(playing: Any) -> None:
     shop = "class Item(Record):\n  @cached_property\n  def price(self): return 10\nSWORD = Item()\nSWORD.price"
     game = playing("self.d[0], self.d[1] = [copy.copy(SWORD)], SWORD", shop)
     assert game.play() == "" and "price" not in game.save()
@@ -351,8 +442,37 @@ def test_known_issue_a_move_that_asks_for_too_much_memory_ends_no_session(playin
     assert not is_taken(playing("self.d[0] = [0] * a").play(2**60))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_change_by_object_setattr_is_undone(playing: Any) -> None:
+def test_a_change_by_object_setattr_is_undone(playing: Any) -> None:
     game = playing("object.__setattr__(self, 'd', 7)\nraise Illegal")
     game.play()
     assert game.state.d == {}
+
+
+def test_a_frozen_record_that_changes_itself_is_stored_and_undone(module: Any) -> None:
+    source = """
+        @dataclass(frozen=True)
+        class Unit(Record):
+          hp: int = 5
+          def hit(self, name):
+            object.__setattr__(self, name, self.hp - 1)
+            object.__setattr__(self, "scars", [*getattr(self, "scars", []), Unit.hp])
+        class Fight(Game):
+          def __init__(self): self.unit = Unit()
+          @move
+          def act(self, ctx, is_legal):
+            self.unit.hit("hp")
+            assert is_legal"""
+    game = Copy(module("fight", source).Fight)
+    assert [is_taken(game.play(it)) for it in (False, True, False)] == [False, True, False]
+    assert vars(game.state.unit) == {"hp": 4, "scars": [5]}
+    with pytest.raises(RuntimeError, match="only a rule"):
+        game.state.unit.hit("hp")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_object_setattr_in_a_module_with_no_record_is_undone(module: Any) -> None:
+    module("tools", "def put(record): object.__setattr__(record, 'x', 7)")
+    rules = "class Using(Game):\n  def start(self, ctx): tools.put(self); raise Illegal"
+    game = Copy(module("using", f"import tools\n{rules}").Using)
+    game.run("start")
+    assert game.save() == "{}"

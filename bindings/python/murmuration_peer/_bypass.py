@@ -1,0 +1,101 @@
+"""Notes what `object.__setattr__` writes to a stored record.
+
+Only a descriptor sees such a write, and it makes each read of its field several times slower. So a
+game's records get descriptors only if its modules call that method outside a constructor.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+from ._changes import ABSENT, borrowers
+from ._names import is_library
+
+_BYPASSES = frozenset({"__setattr__", "__delattr__"})
+_HARMLESS_IN = _BYPASSES | {"__new__", "__init__", "__post_init__", "__setstate__"}
+
+watched: dict[type, set[str]] = {}
+"""The classes whose fields get descriptors, with the names that have been dealt with."""
+
+
+class _Field:
+    def __init__(self, name: str, default: Any) -> None:
+        self.name, self.default = name, default
+
+    def __get__(self, record: Any, owner: Any = None) -> Any:
+        value = self.default if record is None else record.__dict__.get(self.name, self.default)
+        if value is ABSENT:
+            raise AttributeError(f"{owner.__name__!r} object has no attribute {self.name!r}")
+        return value
+
+    def __set__(self, record: Any, value: Any) -> None:
+        vars(record)[self.name] = value
+
+    def __delete__(self, record: Any) -> None:
+        if vars(record).pop(self.name, ABSENT) is ABSENT:
+            raise AttributeError(self.name)
+
+
+def _default(kind: type, name: str) -> Any:
+    found = (vars(base).get(name, ABSENT) for base in kind.__mro__)
+    defaults = (it.default if type(it) is _Field else it for it in found)
+    return next((it for it in defaults if it is not ABSENT), ABSENT)
+
+
+def watch_fields(kind: type, names: Iterable[str]) -> None:
+    for name in {*names} - watched[kind] if kind in watched else ():
+        watched[kind].add(name)
+        is_field = type(name) is str and not name.endswith("__")
+        if is_field and not hasattr(type(default := _default(kind, name)), "__get__"):
+            setattr(kind, name, _Field(name, default))
+
+
+def watch_if_bypassed(game: type) -> None:
+    modules = _modules(game)
+    members = [it for module in modules.values() for it in [*vars(module).values()]]
+    kinds = [it for it in [*borrowers] if it.__module__ in modules]
+    bases = {base for kind in kinds for base in kind.__mro__}
+    members += [it for base in bases for it in vars(base).values()]
+    codes = [code for it in members for code in _codes(it)]
+    found = [it for it in codes if it.co_name not in _HARMLESS_IN and _BYPASSES & {*it.co_names}]
+    # A field that no record has yet is named by a string in that code.
+    names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
+    for kind in kinds if found else ():
+        watched.setdefault(kind, set())
+        watch_fields(kind, names)
+
+
+def _modules(game: type) -> dict[str, Any]:
+    """The game's modules, and those with records that these lead to."""
+    homes = {it.__module__ for it in [*borrowers] if not is_library(it.__module__)}
+    names, found = [it.__module__ for it in game.__mro__], {}
+    for name in names:
+        if name in homes and name not in found and name in sys.modules:
+            found[name] = sys.modules[name]
+            for it in [*vars(found[name]).values()]:
+                if issubclass(type(it), type | FunctionType):
+                    names.append(str(getattr(it, "__module__", None)))
+                elif type(it) is ModuleType:
+                    names.append(it.__name__)
+    return found
+
+
+def _codes(it: Any) -> Iterator[CodeType]:
+    kind, parts = type(it), []
+    if kind is CodeType:
+        yield it
+        parts = [*it.co_consts]
+    elif kind is FunctionType and not is_library(it.__module__):
+        parts = [it.__code__, vars(it).get("__wrapped__")]
+    elif kind is property:
+        parts = [it.fget, it.fset, it.fdel]
+    elif kind in (classmethod, staticmethod):
+        parts = [it.__func__]
+    elif issubclass(kind, cached_property):
+        parts = [it.func]
+    for part in parts:
+        yield from _codes(part)
