@@ -63,6 +63,6 @@ def borrow(value: Any) -> Any:
 
 
 def give_back() -> None:
-    for _, restore in running.loans.values():
+    for _, restore in reversed(running.loans.values()):
         restore()
     running.loans.clear()

@@ -17,6 +17,7 @@ from collections.abc import (
 from typing import Any, SupportsIndex
 
 from ._changes import ABSENT, PLAIN, borrow, borrowers, open_changes, running
+from ._in_place import assigned_view
 
 _ranks = itertools.count()
 
@@ -170,8 +171,11 @@ class StoredList(UserList[Any]):
     def __add__(self, other: Iterable[Any]) -> Any:
         return [*self, *other]
 
-    def __radd__(self, other: Iterable[Any]) -> Any:
-        return [*other, *self]
+    def __radd__(self, other: Any) -> Any:
+        if assigned_view(other, (list,)) is None:
+            return [*other, *self]
+        other.extend([*self])
+        return other
 
     def __mul__(self, times: SupportsIndex) -> Any:
         return [*self] * times

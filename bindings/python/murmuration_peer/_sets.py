@@ -10,6 +10,7 @@ from typing import Any, SupportsIndex
 from ._cached import kept_fields
 from ._changes import ABSENT, Loan, borrow, borrowers, open_changes, running
 from ._containers import SetView, StoredList, restorer
+from ._in_place import assigned_view
 from ._record import Record, records_in
 
 
@@ -166,6 +167,19 @@ class StoredSet(MutableSet[Any]):
     def __ixor__(self, other: Iterable[Any]) -> Any:  # type: ignore[misc]
         self.symmetric_difference_update(other)
         return self
+
+
+def _reflected(name: str) -> Callable[[StoredSet, Any], Any]:
+    def reflected(stored: StoredSet, other: Any) -> Any:
+        if (view := assigned_view(other, (set, SortedSet))) is None:
+            return getattr(MutableSet, f"__r{name}__")(stored, other)
+        return getattr(view, f"__i{name}__")(stored)  # the rule's variable gets the sorted view
+
+    return reflected
+
+
+for _name in ("or", "and", "sub", "xor"):
+    setattr(StoredSet, f"__r{_name}__", _reflected(_name))
 
 
 class _BorrowedSet(StoredSet):

@@ -34,6 +34,7 @@ STATEMENTS = """self.kept = mine; self.kept = it = START; it = self.kept; self.l
 self.d = {a: VALUE}; self.d[a] = VALUE; self.d.setdefault(b, VALUE); self.d.pop(a, None); self.d.popitem()
 self.d |= {b: a}; DICT['n'] += b; DICT.update(z=a); self.l.append(VALUE); self.l[0] = VALUE; LIST.insert(a, b)
 LIST.pop(); LIST.reverse(); LIST[a:b] = [b]; LIST += [a]; del LIST[:a]; self.l.remove(mine); self.l = self.l[1:] + row
+merge(seen, SET); strike(seen, SET); seen ^= SET; seen &= SET; row += self.l
 merge(seen, KEYS); strike(seen, KEYS); self.s = KEYS; merge(self.s, SET); strike(self.s, SET); self.s &= SET
 self.s ^= SET; SET.add(a); SET.discard(b); self.s = SET - SET; self.s.update(SET, [b])
 self.unit = SOLDIER; self.unit.hp += 1; self.unit = Unit(a); unit.hp = b; self.units.add(unit := Unit(a))

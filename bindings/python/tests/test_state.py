@@ -129,16 +129,23 @@ def test_a_record_may_change_its_hash_only_while_it_is_in_no_set(playing: Any) -
     assert [it.x for it in game.state.d[0]] == [2]
 
 
+def test_a_rules_own_list_or_set_changes_in_place_and_a_constant_is_put_back(playing: Any) -> None:
+    body = """
+        if a: self.l, self.s = [1], {1}
+        row, seen = ROW, SEEN
+        row + self.l, seen | self.s
+        row += self.l
+        seen ^= self.s
+        self.d = [row, seen]
+        ctx.tell([ROW, SEEN])"""
+    game = playing(body, "ROW, SEEN = [0], {0}")
+    assert [told(game.play(it)) for it in (True, False)] == [[[0, 1], [0, 1]]] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    "rule",
-    [
-        "self.d[0] = bid = {}\nctx.tell(self.d[0] is bid)",
-        "self.s = {1}\nmine = same = set()\nsame |= self.s\nctx.tell(mine == {1})",
-    ],
-)
-def test_known_issue_a_container_that_is_read_back_is_a_plain_one(playing: Any, rule: str) -> None:
-    assert told(playing(rule).play())
+@pytest.mark.parametrize("claim", ["self.d[0] is bid", "isinstance(self.d[0], list)"])
+def test_known_issue_a_container_that_is_read_back_is_a_plain_one(playing: Any, claim: str) -> None:
+    assert told(playing(f"self.d[0] = bid = []\nctx.tell({claim})").play())
 
 
 def test_a_value_that_the_same_rule_has_stored_acts_as_a_stored_one(playing: Any) -> None:
