@@ -56,9 +56,9 @@ impl<G: Versions> Script<G> {
     /// A player makes a move.
     ///
     /// # Panics
-    /// If the move has no JSON.
+    /// If JSON would not give the move back.
     pub fn play(self, player: PeerId, action: &G::Move) -> Self {
-        self.then(Step::Play(player, serde_json::to_vec(action).expect("a move has JSON").into()))
+        self.then(Step::Play(player, G::move_as_json(action).expect("a move has JSON").into()))
     }
 
     /// A player joins.

@@ -47,8 +47,8 @@ pub(crate) trait Host {
     fn save(&mut self) -> Result<Vec<u8>, GameError>;
 
     /// Saves the state at a position where every game does.
-    fn snapshot(&mut self) -> Result<Vec<u8>, GameError> {
-        self.save()
+    fn snapshot(&mut self) -> Result<Result<Vec<u8>, Unsavable>, GameError> {
+        self.save().map(Ok)
     }
 
     /// Runs a rule on the final state. After a refusal, the state is as it was.
@@ -73,4 +73,11 @@ impl std::fmt::Display for Refusal {
             Self::Malformed => "that is not a move of this game",
         })
     }
+}
+
+/// A state that no snapshot would give back. Every game finds that alike, and goes on without one.
+pub(crate) struct Unsavable {
+    pub why: String,
+    /// Only their length counts. It decides when the next try is due.
+    pub bytes: Vec<u8>,
 }

@@ -29,13 +29,13 @@ mod context;
 mod engine;
 mod envelope;
 mod error;
+mod fingerprint;
 mod host;
 mod native;
 mod news;
 mod outbox;
 mod player;
 mod prediction;
-mod probe;
 mod record;
 mod replica;
 #[cfg(feature = "member")]

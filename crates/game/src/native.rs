@@ -1,12 +1,9 @@
 //! Hosts a game in Rust. It undoes a rule that panics by bringing an older copy of the state up to date.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::host::{Call, Host, Occasion, Refusal};
-use crate::probe::suits_postcard;
-use crate::saving::to_cbor;
+use crate::host::{Call, Host, Occasion, Refusal, Unsavable};
 use crate::{GameError, Versions};
 
 /// The spare copy is at most this many rules behind.
@@ -21,8 +18,6 @@ pub(crate) struct Native<G> {
     spare: (G, Trail),
     /// The state with the guesses of its trail.
     pub guessed: Option<(G, Trail)>,
-    /// For each version that has been saved.
-    suits_postcard: BTreeMap<u32, bool>,
 }
 
 fn attempt(state: &mut impl Versions, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
@@ -40,14 +35,8 @@ fn retrace(state: &mut impl Versions, trail: &Trail) {
 
 impl<G: Versions> Native<G> {
     pub fn new(version: u32, saved: Option<&[u8]>) -> Result<Self, GameError> {
-        let unreadable = |error| GameError::Broken(format!("cannot load its state: {error}"));
-        let state = G::load(version, saved).map_err(unreadable)?;
-        Ok(Self {
-            spare: (state.clone(), Trail::new()),
-            state,
-            guessed: None,
-            suits_postcard: BTreeMap::new(),
-        })
+        let state = G::load(version, saved).map_err(GameError::Broken)?;
+        Ok(Self { spare: (state.clone(), Trail::new()), state, guessed: None })
     }
 }
 
@@ -57,27 +46,23 @@ impl<G: Versions> Host for Native<G> {
     }
 
     fn load(&mut self, version: u32, saved: Option<&[u8]>) -> Result<(), GameError> {
-        let loaded = Self::new(version, saved)?;
-        *self = Self { suits_postcard: std::mem::take(&mut self.suits_postcard), ..loaded };
+        *self = Self::new(version, saved)?;
         Ok(())
     }
 
     fn save(&mut self) -> Result<Vec<u8>, GameError> {
-        let version = self.state.rules_version();
-        let suits =
-            *self.suits_postcard.entry(version).or_insert_with(|| suits_postcard::<G>(version));
-        let compact = suits.then(|| postcard::to_stdvec(&self.state).ok()).flatten();
-        // The probe may have missed a part of the type.
-        compact
-            .filter(|it| G::load(version, Some(it)).is_ok())
-            .map_or_else(|| to_cbor(&self.state), Ok)
-            .map_err(|error| GameError::Broken(format!("cannot save its state: {error}")))
+        G::saved_bytes(&self.state).map_err(GameError::Broken)
     }
 
     /// It goes on from the saved bytes, as a game that starts here will. Serde lets a type leave things out.
-    fn snapshot(&mut self) -> Result<Vec<u8>, GameError> {
-        let saved = self.save()?;
-        self.load(self.state.rules_version(), Some(&saved))?;
+    fn snapshot(&mut self) -> Result<Result<Vec<u8>, Unsavable>, GameError> {
+        let saved = G::saved_bytes(&self.state).map_err(|why| Unsavable {
+            why: GameError::Broken(why).to_string(),
+            bytes: postcard::to_stdvec(&self.state).unwrap_or_default(),
+        });
+        if let Ok(saved) = &saved {
+            self.load(self.state.rules_version(), Some(saved))?;
+        }
         Ok(saved)
     }
 

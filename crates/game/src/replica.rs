@@ -305,7 +305,7 @@ impl Replica {
         require(host, version)?;
         // A migration must see, and leave, what a game that starts from a snapshot would have.
         let reload = |host: &mut dyn Host, version| {
-            host.save().and_then(|saved| host.load(version, Some(&saved)))
+            host.snapshot()?.map_or(Ok(()), |saved| host.load(version, Some(&saved)))
         };
         reload(host, self.record.version)?;
         while self.record.version < version {
@@ -350,7 +350,13 @@ impl Replica {
 
     fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
         if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
-            self.snapshot = Some(self.record.snapshot(&host.snapshot()?));
+            match host.snapshot()? {
+                Ok(saved) => self.snapshot = Some(self.record.snapshot(&saved)),
+                Err(unsavable) => {
+                    self.record.snapshot(&unsavable.bytes);
+                    self.news.push_back(News::Unsaved(unsavable.why));
+                }
+            }
         }
         Ok(())
     }

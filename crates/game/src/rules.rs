@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::host::{Call, Occasion, Refusal};
-use crate::saving::{load_state, load_timer, save_timer};
+use crate::saving::{load_state, load_timer, save_move, save_state, save_timer};
 use crate::{Context, Illegal};
 
 /// A game's whole state, and its rules.
@@ -67,7 +67,11 @@ pub trait Versions: Clone + Serialize {
     const ALL: RangeInclusive<u32>;
 
     #[doc(hidden)]
-    fn load(version: u32, saved: Option<&[u8]>) -> postcard::Result<Self>;
+    fn load(version: u32, saved: Option<&[u8]>) -> Result<Self, String>;
+    #[doc(hidden)]
+    fn saved_bytes(state: &Self) -> Result<Vec<u8>, String>;
+    #[doc(hidden)]
+    fn move_as_json(action: &Self::Move) -> Result<Vec<u8>, String>;
     #[doc(hidden)]
     fn rules_version(&self) -> u32;
     #[doc(hidden)]
@@ -94,8 +98,16 @@ impl<R: Rules> Versions for R {
     type Newest = R;
     const ALL: RangeInclusive<u32> = R::VERSION..=R::VERSION;
 
-    fn load(_: u32, saved: Option<&[u8]>) -> postcard::Result<Self> {
+    fn load(_: u32, saved: Option<&[u8]>) -> Result<Self, String> {
         saved.map_or_else(|| Ok(Self::default()), load_state)
+    }
+
+    fn saved_bytes(state: &Self) -> Result<Vec<u8>, String> {
+        save_state(state)
+    }
+
+    fn move_as_json(action: &R::Move) -> Result<Vec<u8>, String> {
+        save_move(action)
     }
 
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
@@ -139,10 +151,24 @@ impl<Old: Versions, New: Patch<Old::Newest>> Versions for Patched<Old, New> {
         *Old::ALL.start()..=New::VERSION
     };
 
-    fn load(version: u32, saved: Option<&[u8]>) -> postcard::Result<Self> {
+    fn load(version: u32, saved: Option<&[u8]>) -> Result<Self, String> {
         match version == New::VERSION {
             true => New::load(version, saved).map(Self::New),
             false => Old::load(version, saved).map(Self::Old),
+        }
+    }
+
+    fn saved_bytes(state: &Self) -> Result<Vec<u8>, String> {
+        match state {
+            Self::Old(old) => Old::saved_bytes(old),
+            Self::New(new) => save_state(new),
+        }
+    }
+
+    fn move_as_json(action: &Self::Move) -> Result<Vec<u8>, String> {
+        match action {
+            Patched::Old(old) => Old::move_as_json(old),
+            Patched::New(new) => save_move(new),
         }
     }
 

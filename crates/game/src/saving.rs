@@ -1,35 +1,113 @@
-//! The bytes of a Rust game's state and timers.
+//! The bytes of a Rust game's state, timers and moves. Each is written in the first encoding that gives it back.
 //!
-//! A state is postcard and a timer is JSON, unless those would not give the value back. Postcard writes neither
-//! names nor types, which serde's `tag`, `untagged`, `flatten` and `skip_serializing_if` need, and JSON has no
-//! infinity. Such a value is CBOR.
+//! Postcard writes neither names nor types, which serde's `tag`, `untagged`, `flatten` and `skip_serializing_if`
+//! need. JSON has no infinity, and neither it nor CBOR has `Some(None)`. RON has all that, and is the slowest.
+
+use std::error::Error;
+use std::panic::catch_unwind;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const CBOR_PREFIX: &[u8] = b"\xffmurmuration cbor\n";
+use crate::fingerprint::fingerprint;
 
-pub(crate) fn to_cbor(value: &impl Serialize) -> Result<Vec<u8>, String> {
-    let mut bytes = CBOR_PREFIX.to_vec();
-    ciborium::into_writer(value, &mut bytes).map(|()| bytes).map_err(|it| it.to_string())
+const CBOR_PREFIX: &[u8] = b"\xffmurmuration cbor\n";
+const RON_PREFIX: &[u8] = b"\xffmurmuration ron\n";
+
+#[derive(Clone, Copy)]
+enum Encoding {
+    Postcard,
+    Json,
+    Cbor,
+    Ron,
 }
 
-pub(crate) fn load_state<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
-    match bytes.strip_prefix(CBOR_PREFIX) {
-        Some(cbor) => ciborium::from_reader(cbor).map_err(|_| postcard::Error::SerdeDeCustom),
-        None => postcard::from_bytes(bytes),
+impl Encoding {
+    /// The encoding that these bytes name, or else this one.
+    fn unless_named_by(self, bytes: &[u8]) -> Self {
+        let named = [(Self::Cbor, CBOR_PREFIX), (Self::Ron, RON_PREFIX)];
+        named.into_iter().find(|it| bytes.starts_with(it.1)).map_or(self, |it| it.0)
     }
+
+    fn write(self, value: &impl Serialize) -> Result<Vec<u8>, Box<dyn Error>> {
+        Ok(match self {
+            Self::Postcard => postcard::to_stdvec(value)?,
+            Self::Json => serde_json::to_vec(value)?,
+            Self::Cbor => {
+                let mut bytes = CBOR_PREFIX.to_vec();
+                ciborium::into_writer(value, &mut bytes)?;
+                bytes
+            }
+            Self::Ron => [RON_PREFIX, ron::to_string(value)?.as_bytes()].concat(),
+        })
+    }
+
+    fn read<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Box<dyn Error>> {
+        Ok(match self {
+            Self::Postcard => postcard::from_bytes(bytes)?,
+            Self::Json => serde_json::from_slice(bytes)?,
+            Self::Cbor => ciborium::from_reader(&bytes[CBOR_PREFIX.len()..])?,
+            Self::Ron => ron::de::from_bytes(&bytes[RON_PREFIX.len()..]).map_err(|it| it.code)?,
+        })
+    }
+
+    /// A value's bytes, and the fingerprint of what they load as.
+    fn trial<T: Serialize + DeserializeOwned>(
+        self,
+        value: &T,
+    ) -> Result<(Vec<u8>, u64), Box<dyn Error>> {
+        let bytes = self.write(value)?;
+        // A type's own code may not expect what a misreading gives it.
+        let loaded =
+            catch_unwind(|| Ok::<_, Box<dyn Error>>(fingerprint(&self.read::<T>(&bytes)?)?));
+        Ok((bytes, loaded.map_err(|_| "loading it panics")??))
+    }
+}
+
+fn save<T: Serialize + DeserializeOwned>(
+    value: &T,
+    encodings: &[Encoding],
+) -> Result<Vec<u8>, Box<dyn Error>> {
+    let own = fingerprint(value)?;
+    let mut trials = Vec::new();
+    for encoding in encodings {
+        match encoding.trial(value) {
+            Ok((bytes, loaded)) if loaded == own => return Ok(bytes),
+            trial => trials.push(trial),
+        }
+    }
+    // What even RON does not give back, the type itself drops, as with `skip_deserializing`.
+    let wanted = Encoding::Ron.trial(value).ok().map(|it| it.1);
+    let mut fault = "it would load as another value".into();
+    for trial in trials {
+        match trial {
+            Ok((bytes, loaded)) if Some(loaded) == wanted => return Ok(bytes),
+            Ok(_) => {}
+            Err(error) => fault = error,
+        }
+    }
+    Err(fault)
+}
+
+pub(crate) fn save_state<T: Serialize + DeserializeOwned>(state: &T) -> Result<Vec<u8>, String> {
+    save(state, &[Encoding::Postcard, Encoding::Cbor, Encoding::Ron])
+        .map_err(|error| format!("cannot save its state: {error}"))
+}
+
+pub(crate) fn load_state<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    (Encoding::Postcard.unless_named_by(bytes).read(bytes))
+        .map_err(|error| format!("cannot load its state: {error}"))
+}
+
+/// There are none if the timer could never fire with its value.
+pub(crate) fn save_timer<T: Serialize + DeserializeOwned>(timer: &T) -> Option<Vec<u8>> {
+    save(timer, &[Encoding::Json, Encoding::Cbor, Encoding::Ron]).ok()
 }
 
 pub(crate) fn load_timer<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    match bytes.strip_prefix(CBOR_PREFIX) {
-        Some(cbor) => ciborium::from_reader(cbor).ok(),
-        None => serde_json::from_slice(bytes).ok(),
-    }
+    Encoding::Json.unless_named_by(bytes).read(bytes).ok()
 }
 
-/// There are none if the timer could never fire.
-pub(crate) fn save_timer<T: Serialize + DeserializeOwned>(timer: &T) -> Option<Vec<u8>> {
-    let loads = |bytes: &Vec<u8>| load_timer::<T>(bytes).is_some();
-    serde_json::to_vec(timer).ok().filter(loads).or_else(|| to_cbor(timer).ok().filter(loads))
+pub(crate) fn save_move<T: Serialize + DeserializeOwned>(action: &T) -> Result<Vec<u8>, String> {
+    save(action, &[Encoding::Json]).map_err(|error| format!("JSON cannot carry this move: {error}"))
 }

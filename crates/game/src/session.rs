@@ -23,7 +23,7 @@ impl<G: Versions> Session<G> {
     pub fn new(node: Node) -> Result<Self, GameError> {
         let mut host = Native::new(*G::ALL.start(), None)?;
         // A state that cannot be stored should fail now, and not at the first snapshot.
-        host.snapshot()?;
+        host.save()?;
         Ok(Self { engine: Engine::new(node, None, Vec::new())?, host })
     }
 
@@ -53,7 +53,7 @@ impl<G: Versions> Session<G> {
     /// Puts a move in the outbox, and returns at once. It will have exactly one turn, after this player's
     /// earlier moves, and [`News::Settled`] then says whether the rules took it.
     pub fn play(&mut self, action: &G::Move) -> Result<MoveId, GameError> {
-        self.engine.play(serde_json::to_vec(action).map_err(GameError::bad_request)?.into())
+        self.engine.play(G::move_as_json(action).map_err(GameError::BadRequest)?.into())
     }
 
     /// Waits until every move and commitment so far is on the disk, so that not even a power cut loses it.

@@ -1,7 +1,9 @@
 //! A running state in Rust is what its snapshot would load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Debug;
+use std::net::Ipv4Addr;
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use murmuration_game::*;
@@ -131,7 +133,7 @@ fn a_state_that_postcard_cannot_read_back_is_saved_all_the_same() {
     }
 
     survives(Tree::Fruit(Some(vec![Tagged::Buy { plot: 7 }])));
-    survives((std::num::NonZeroU8::MIN, Tagged::Buy { plot: 7 }));
+    survives((NonZeroU8::MIN, Tagged::Buy { plot: 7 }));
     // Without its first field, this reads as another value.
     survives(Tree::Fruit(Some(vec![(
         Sparse { name: None },
@@ -144,4 +146,144 @@ fn a_state_that_postcard_cannot_read_back_is_saved_all_the_same() {
     )])));
     survives(serde_json::json!({"a": [1, null]}));
     survives(Endless::More(Endless::End.into()));
+}
+
+/// A value that no move could carry.
+trait Example: Clone + Debug + PartialEq + Serialize + DeserializeOwned {
+    fn example() -> Self;
+}
+
+/// Each move stores the example.
+#[derive(Clone, Serialize, Deserialize)]
+struct Shelf<T>(Option<T>);
+
+impl<T> Default for Shelf<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<T: Example> Rules for Shelf<T> {
+    /// Whether it goes through a timer. With `None`, the shelf is emptied.
+    type Move = Option<bool>;
+    type Timer = T;
+
+    fn check(&self, _: &Context<T>, _: &Option<bool>) -> Result<(), Illegal> {
+        Ok(())
+    }
+
+    fn apply(&mut self, ctx: &mut Context<T>, is_later: Option<bool>) {
+        match is_later {
+            Some(true) => ctx.after(Duration::ZERO, T::example()),
+            _ => self.0 = is_later.map(|_| T::example()),
+        }
+    }
+
+    fn timer(&mut self, _: &mut Context<T>, value: T) {
+        self.0 = Some(value);
+    }
+}
+
+/// Asserts what a game has after it has stored a value and passed a snapshot.
+macro_rules! assert_kept {
+    ($type:ty, $given:expr) => {
+        assert_kept!($type, $given, $given)
+    };
+    ($type:ty, $given:expr, $kept:expr) => {{
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        struct Given($type);
+        impl Example for Given {
+            fn example() -> Self {
+                Self($given)
+            }
+        }
+        assert_eq!(kept::<Given>(), [Some(Given($kept)), Some(Given($kept))]);
+    }};
+}
+
+/// What a session holds after a timer has stored the example, and then after a snapshot.
+fn kept<T: Example>() -> [Option<T>; 2] {
+    let world = World::new();
+    let mut ann = world.start::<Shelf<T>>("ann", None);
+    ann.game.play(&Some(true)).unwrap();
+    until!(ann => ann.game.state().0.is_some());
+    let fired = ann.game.state().0.clone();
+    (0..500).for_each(|_| _ = ann.node().publish("no move"));
+    until!(ann => ann.node().status().sealed_snapshot.is_some());
+    [fired, ann.game.state().0.clone()]
+}
+
+#[test]
+fn a_snapshot_does_not_change_a_state_that_postcard_would_misread() {
+    #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+    struct Plot {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rent: Option<u32>,
+        level: u32,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Purse {
+        #[serde(skip_deserializing)]
+        shown: u32,
+        gold: u32,
+    }
+
+    assert_kept!((NonZeroU8, Plot, Vec<u32>), (NonZeroU8::MIN, Plot::default(), vec![2, 5, 9, 7]));
+    assert_kept!(Purse, Purse { shown: 1, gold: 2 }, Purse { shown: 0, gold: 2 });
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Tagged<T> {
+    Has { it: T },
+}
+
+#[test]
+fn a_state_that_cbor_cannot_read_back_is_saved_all_the_same() {
+    type Odd = (Ipv4Addr, (), [Result<u8, (u8, u8)>; 2], BTreeMap<(u8, u8), u8>);
+    fn it() -> Odd {
+        (Ipv4Addr::LOCALHOST, (), [Ok(1), Err((2, 3))], [((4, 5), 6)].into())
+    }
+    assert_kept!(Tagged<Odd>, Tagged::Has { it: it() });
+}
+
+#[test]
+fn a_timer_fires_with_what_json_would_turn_into_null() {
+    assert_kept!((Option<f64>, Option<Option<u8>>), (Some(f64::INFINITY), Some(None)));
+}
+
+impl Example for Tagged<u128> {
+    fn example() -> Self {
+        Self::Has { it: 1 }
+    }
+}
+
+#[test]
+fn a_state_that_serde_cannot_load_is_reported_and_the_game_goes_on() {
+    let world = World::new();
+    let mut ann = world.start::<Shelf<Tagged<u128>>>("ann", None);
+    (0..510).for_each(|_| _ = ann.game.play(&Some(false)).unwrap());
+    until!(ann => ann.game.unsettled() == 0);
+    until!(ann => ann.news.iter().any(|it| matches!(it, News::Unsaved(why) if why.contains("u128"))));
+    assert!(ann.game.state().0.is_some() && ann.node().status().sealed_snapshot.is_none());
+    (0..510).for_each(|_| _ = ann.game.play(&None).unwrap());
+    until!(ann => ann.node().status().sealed_snapshot.is_some());
+}
+
+#[test]
+fn a_move_that_json_would_change_is_refused_at_once() {
+    type Odd = (Option<f64>, Option<Option<u8>>, Tagged<BTreeMap<u8, u8>>, HashSet<u8>);
+    let world = World::new();
+    let mut ann = world.start::<Keeper<Odd>>("ann", None);
+    let mut play = |limit, heir, goods: &[(u8, u8)]| {
+        let goods = Tagged::Has { it: goods.iter().copied().collect() };
+        ann.game.play(&((limit, heir, goods, (0..99).collect()), 1.0))
+    };
+    play(Some(5.0), Some(Some(1)), &[]).unwrap();
+    let refused = [
+        play(Some(f64::INFINITY), None, &[]),
+        play(None, Some(None), &[]),
+        play(None, None, &[(1, 2)]),
+    ];
+    assert!(refused.iter().all(|it| matches!(it, Err(GameError::BadRequest(_)))), "{refused:?}");
 }
