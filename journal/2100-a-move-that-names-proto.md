@@ -30,9 +30,8 @@ Putting the object back also cured a fault that nobody had reported: a rule that
 The look at the built-in objects takes 9 µs of each rule. Python's moves were measured while `play` still held signals, which it no longer does.
 
 **What an independent model that tested the fix found.** A move could write to the prototype of borrowed arrays, or delete an accessor of `Object.prototype`. A sealed constant, or one that was put in an existing slot of a new array, stayed changed. The watch on the game's class failed a rule that built a static table, but only where the screen had not built it first. Each is mended and tested.
-Each slot of a borrowed array is now an accessor, so storing an array costs about 2.6 µs an item: 26 ms for 10,000. The symbol still shows in `util.isDeepStrictEqual`, which has an expected failure.
+Each slot of a borrowed array is now an accessor, so storing an array costs about 2.6 µs an item: 26 ms for 10,000.
 
 **The test.** "any name is an ordinary key…", "a move that writes to a built-in object…" and the property test, in `bindings/node/test/state.test.ts`.
 
-**Still open,** as an independent model that tested the last form found on real processes. A constant stays changed, so that a restarted player has another state, in three cases that commit 427adc4f has too. A rule changes an inner part of a frozen constant, or an inner part that it holds in a local variable, or a migration assigns the constant to an existing key.
-Storing a large array is also slow now: in one run each on a busy machine, a grid of 1,024 by 1,024 took 2.3 s in place of 0.4, and one of 4,096 by 4,096 took 74 s and 4.2 GB in place of 2.6 s and 0.4 GB.
+**Replaced.** Borrowing by accessors made further faults, and [2600](2600-a-new-object-stays-plain.md) has what took its place.

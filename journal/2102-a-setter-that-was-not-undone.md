@@ -8,4 +8,7 @@
 
 **The test.** "a change through a setter is undone" in `bindings/node/test/state.test.ts`.
 
-**Still open.** `object.__setattr__` on a stored record is not undone: `test_known_issue_a_change_by_object_setattr_is_undone`.
+**The same in Python.** `object.__setattr__`, which is how a frozen dataclass changes itself, writes to `__dict__` in C. Only a data descriptor sees that. A descriptor in Python slows every read of its field, so a game's records get them only if its modules make that call outside a constructor. New fields' names come from the strings in that code.
+A descriptor with no `__get__` would keep reads quick, but is itself the answer for a missing field. Audit hooks do not see plain attributes, and dictionary watchers need Python 3.12. The tests are `test_a_change_by_object_setattr_is_undone` and `test_a_frozen_record_that_changes_itself_is_stored_and_undone`.
+
+**Still open** for a call in a module with no record, or with a computed name of a new field: `test_known_issue_object_setattr_in_a_module_with_no_record_is_undone`.

@@ -13,3 +13,4 @@ In Node.js the state's proxy counts nested calls of the game's methods.
 **The test.** `test_a_rule_nests_as_deeply_in_one_program_as_in_another` in `bindings/python/tests/test_state.py`, and "a game's methods nest as deeply…" in `bindings/node/test/state.test.ts`. That file and `bindings/csharp/tests/States.cs` each have an expected failure for the rest.
 
 **Memory is open too.** A rule that allocates a size that a player sent ends every session: `test_known_issue_a_move_that_asks_for_too_much_memory_ends_no_session`.
+These cures were weighed and not built. Counting `MemoryError` as a refusal splits machines of different sizes, and the error does not say how much was asked for. A limit on the address space covers the program's other threads too. A hook in Python's allocator is outside the stable ABI, and counts different bytes in each version.
