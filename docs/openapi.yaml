@@ -1040,7 +1040,7 @@ components:
           required: [type, ref]
           properties:
             type: { const: result }
-            ref: { type: [integer, "null"], description: Null if the message could not be read. }
+            ref: { type: [integer, "null"], description: Null only if the message had no readable `ref`. }
 
     Item:
       oneOf:

@@ -38,6 +38,12 @@ enum Call {
     },
 }
 
+/// The one field that the refusal of a call needs.
+#[derive(Deserialize)]
+struct Numbered {
+    r#ref: u64,
+}
+
 #[derive(Serialize)]
 #[serde(tag = "type", rename = "result")]
 struct Reply {
@@ -152,7 +158,10 @@ fn answer<'a>(
                 ),
             )
         }
-        Err(error) => (None, Err(ApiError::bad_request(format!("not a publication: {error}")))),
+        Err(error) => (
+            serde_json::from_slice(call).ok().map(|it: Numbered| it.r#ref),
+            Err(ApiError::bad_request(format!("not a publication: {error}"))),
+        ),
     };
     async move { Reply { r#ref, outcome: publish::outcome(async { queued?.await }.await) } }
 }

@@ -113,6 +113,29 @@ fn a_websocket_publishes_and_follows() {
 }
 
 #[test]
+fn a_websocket_names_the_call_that_it_refuses_for_a_bad_field() {
+    let world = World::new();
+    let peer = world.found("a");
+    let url = format!("ws://{}/v1/socket?access_token={}", peer.api, peer.token);
+    let (mut socket, _) = tungstenite::client(url, TcpStream::connect(&peer.api).unwrap()).unwrap();
+    let faults = [
+        ("topic", json!("")),
+        ("topic", json!("x".repeat(65))),
+        ("payload", json!("not base64")),
+        ("payload", json!(null)),
+        ("idempotency_key", json!(7)),
+        ("type", json!("subscribe")),
+    ];
+    for (number, (field, value)) in faults.into_iter().enumerate() {
+        let mut call = json!({ "type": "publish", "ref": number, "payload": "" });
+        call[field] = value;
+        socket.send(Message::text(call.to_string())).unwrap();
+        let result = openapi::parse("SocketResult", &socket.read().unwrap().into_text().unwrap());
+        assert_eq!(json!([result["ref"], result["status"]]), json!([number, 400]), "{call}");
+    }
+}
+
+#[test]
 fn a_peer_that_stops_says_so_on_each_websocket_whether_or_not_that_follows() {
     let world = World::new();
     let mut peer = world.found("a");
