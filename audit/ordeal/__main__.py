@@ -21,6 +21,7 @@ import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
 import gateways  # noqa: F401, for its trial and checks
 import machines  # noqa: F401, for its trials
+import medley  # noqa: F401, for its trial
 import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
 import packages  # noqa: F401, for its trials

@@ -51,5 +51,5 @@ while True:
         elif news.cause == "desync":
             say("game_desync", text=news.value)
     if is_done:
-        peer.stop()
+        peer.leave()
         break

@@ -318,7 +318,7 @@ fn known_issue_an_expiry_just_after_a_crash_stops_a_world_of_three() {
 
 #[test]
 fn a_ban_through_a_follower_waits_for_a_crashed_voter_to_which_it_had_no_link() {
-    let mut village = Village::with_settings(53, |it| it.followers.extend(3..53));
+    let mut village = Village::with_settings(70, |it| it.followers.extend(9..70));
     village.run(20.0);
     let talkers = Arc::new(Mutex::new(BTreeSet::new()));
     let noted = talkers.clone();
@@ -326,13 +326,13 @@ fn a_ban_through_a_follower_waits_for_a_crashed_voter_to_which_it_had_no_link() 
         noted.lock().unwrap().extend(matches!(frame, Frame::Heartbeat(_)).then_some((from, to)));
     }));
     village.run(2.0);
-    let mut pairs = (0..3).flat_map(|voter| (3..53).map(move |follower| (voter, follower)));
+    let mut pairs = (0..9).flat_map(|voter| (9..70).map(move |follower| (voter, follower)));
     let (crashed, follower) = pairs.find(|it| !talkers.lock().unwrap().contains(it)).unwrap();
-    village.cut_power(crashed);
+    (0..4).for_each(|step| village.cut_power((crashed + step) % 9));
     village.run(1.5);
-    let command = ban(&village, (crashed + 1) % 3, TODAY_S);
+    let command = ban(&village, (crashed + 4) % 9, TODAY_S);
     enact(&mut village, follower, &command).unwrap();
     village.run(35.0);
     assert!(village.with(follower, |peer, _| peer.has_enacted(&command)));
-    assert_eq!(village.phase((crashed + 2) % 3), Phase::Live);
+    assert_eq!(village.phase((crashed + 5) % 9), Phase::Live);
 }
