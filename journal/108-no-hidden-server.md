@@ -83,7 +83,7 @@ In 84080136 three newcomers lack a majority of their contacts, and the lab's res
 
 **A hold that renewed itself** (77000905, 82082029). After a stall a peer holds until the rounds that were open are sealed. Any second without progress moved that
 goal on, even if the wait was its only reason to hold. On long lines every batch of empty rounds takes over a second, so a third of the peers held for ever in a world that was
-sealing. `scenarios/regressions/slow-and-quiet.toml` is stuck on 4 seeds of 12 without the fix. With 300 ms of delay on each line in place of 200, 2 of 12 are still stuck, for a cause that was not traced.
+sealing. `scenarios/regressions/slow-and-quiet.toml` is stuck on 4 seeds of 12 without the fix. With 300 ms of delay on each line in place of 200, 2 of 12 are still stuck, for a cause that was not traced. [None of 100 is now](2750-five-stuck-seeds.md).
 
 **An invitation that leads nowhere** (81081036, 81081245, 81081335). Each of a newcomer's running contacts was behind NAT, and seemed to name a relay that had since gone, or none yet.
 Excusing that in the fuzzer was tried and undone. [Lasting contacts](101-finding-the-world.md) came at the same time, and all three seeds recover with them.

@@ -32,6 +32,9 @@ With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters i
 ## Newcomers
 
 In the run of 60 s, three newcomers never joined. We did not trace those, but [80 peers with much churn](../scenarios/known/newcomer-among-cheaters.toml) show the same under `false_history` alone: one stays at "fetching the roster".
-It does so at `ad24e1c8` too, with all ways but the floods. It joins if the world lists three lasting contacts, so we take it that too many of its own contacts lie.
+It does so at `ad24e1c8` too, with all ways but the floods. It joins if the world lists three lasting contacts, so we guessed that too many of its own contacts lie.
+
+A trace bears that out. Peer 88 has an old ticket that names peers 43, 47 and 48. The last two have stopped before it starts, and 43 is a cheater, which names only a false checkpoint.
+No honest peer that it names can be reached, so [the rule](../docs/trust.md#the-rule) rightly believes nothing. The members that it could ask instead are all named by the liar. Its status gives no advice in the 15 s that the run leaves it.
 
 **Tests.** `known_issue_a_flood_slows_a_world_with_hubs_for_its_first_seconds` and `known_issue_a_newcomer_may_never_join…`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).

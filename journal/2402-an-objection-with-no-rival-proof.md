@@ -20,3 +20,5 @@
 The tests are `a_friend_that_is_cut_off…` and `nor_does_one_that_answers…`.
 
 **Still open.** A guest of the host's first ticket that was away past the retention needs two old friends once the host is gone: `known_issue_a_guest_of_the_hosts_first_ticket_comes_back_through_one_old_friend`.
+We tried asking for the second peer only if the trustees in the guest's log are lone too. The story still failed, since the guest leaves one friend alone.
+We undid it, and went no further. A friend that once sat alone can sign the whole way by itself, and make up everyone who joined later. So any rule that lets the guest in lets that one friend mislead it, as it can a guest with a later ticket.

@@ -4,10 +4,17 @@
 
 **Cause.** A council bears the liars among all voters, and seats only the ready ones, so f rose before n did.
 
-**Still open. The cure that was built was undone.** In it, a council in which everyone sits kept the last one's f at most, unless it gained a seat or the settings changed. All three forms of the fault then passed on real daemons.
+**The first cure was undone.** In it, a council in which everyone sits kept the last one's f at most, unless it gained a seat or the settings changed. All three forms of the fault then passed on real daemons.
 We had argued that the same seats can have no more liars than before. [The search of handovers](../crates/core/src/council/tests/handover.rs) refuted that: the bound is a share of all voters, so a seat may begin to lie once there are ten, and nine seats with a quorum of five can then be split.
 Our first answer was to change the search's model, which only excused the loss of safety. Another model turned that down.
 
-**Left to try.** A sponsor could hold a voter's application back while the council that it would bring has no quorum, as [a ban waits](2413-a-next-council-that-cannot-vote.md). That does not help with a crash just after the join.
+**Fix.** A sponsor holds a voter's application back while the council that it would bring has no quorum, and the one without it has, as [a ban waits](2413-a-next-council-that-cannot-vote.md). It counts the applications that it has just published too.
+The newcomer applies again until the dead are evicted.
 
-**Test.** `known_issue_a_newcomer_with_no_seat_raises_the_quorum…` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs).
+**Safety.** No rule of the ledger or of the vote changes. A held application is one that the network could have lost.
+
+**Cost.** Such a join waits for the evictions.
+
+**What is left.** A crash just after the join, or in the moment before a sponsor notices, is one more than ten voters bear. Two sponsors do not see each other's applications until those are sealed.
+
+**Test.** `a_join_waits_for_a_council_that_can_vote` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs), which was the expected failure.

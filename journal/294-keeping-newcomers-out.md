@@ -28,3 +28,6 @@ Three older stories that need over 512 made-up followers now have a voter sponso
 **The cost.** A member takes 1 to 10 more bytes in a checkpoint. A host without certificates takes at most 16,384 guests, and past 12,288 each join has four of them say hello.
 
 **What no design can cure.** Keys that each run a peer, and answer, are players as far as anyone can tell. Enough of them fill a world, as so many players would.
+
+**Still open: made-up voters' hellos.** In a world that names no voters and needs no certificates, 400 made-up voters with two-faced hellos keep a restarted voter from publishing.
+Until they are ready they look like newcomers, and the same player could seat them and stop the world. The test is `known_issue_a_crowd_of_made_up_voters_hellos…` in [`ghosts.rs`](../crates/core/tests/stories/ghosts.rs).

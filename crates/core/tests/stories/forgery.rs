@@ -39,10 +39,20 @@ pub fn hand_over(village: &mut Village, liar: usize, whom: &[usize], parcel: &Pa
 
 /// Has a member publish applications for so many followers that never run. Returns their keys.
 pub fn make_up(village: &mut Village, guest: usize, count: u32) -> Vec<Identity> {
+    make_up_members(village, guest, count, |key| key.with_vote_secret(None))
+}
+
+/// The same for voters, unless `adapt` takes their vote keys.
+pub fn make_up_members(
+    village: &mut Village,
+    guest: usize,
+    count: u32,
+    adapt: fn(Identity) -> Identity,
+) -> Vec<Identity> {
     let mut keys = Vec::new();
     for number in 0..count {
         let secret = blake3::hash(&number.to_le_bytes()).into();
-        let key = Identity::from_secret(secret).with_vote_secret(None);
+        let key = adapt(Identity::from_secret(secret));
         let contact = Contact { id: key.id(), addr: ([127, 0, 0, 9], 9).into(), relay: None };
         let head = village.with(guest, |peer, now| peer.bearings(now)).unwrap().head;
         let rules = (&village.world.id(), Scheme::Insecure);

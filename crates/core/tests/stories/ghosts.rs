@@ -5,7 +5,7 @@ use murmuration_core::wire::{
 };
 use murmuration_core::{Identity, Phase, Round};
 
-use crate::forgery::{make_up, round_under_way, tell};
+use crate::forgery::{make_up, make_up_members, round_under_way, tell};
 use crate::village::{Village, identity};
 
 fn world(voters: usize, guests: usize) -> Village {
@@ -110,6 +110,19 @@ fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
 fn a_crowd_of_followers_hellos_does_not_keep_a_restarted_voter_from_publishing() {
     let mut village = world(4, 1);
     let puppets = make_up(&mut village, GUEST, 400);
+    assert_a_restarted_voter_gets_past(village, &puppets);
+}
+
+/// They never say that they are ready, so they have no seats. The world names no voters and needs no certificates.
+#[test]
+#[should_panic(expected = "14 s after it restarted")]
+fn known_issue_a_crowd_of_made_up_voters_hellos_keeps_a_restarted_voter_from_publishing() {
+    let mut village = Village::with_settings(GUEST + 1, |it| it.followers.extend([GUEST]));
+    let puppets = make_up_members(&mut village, GUEST, 400, |key| key);
+    assert_a_restarted_voter_gets_past(village, &puppets);
+}
+
+fn assert_a_restarted_voter_gets_past(mut village: Village, puppets: &[Identity]) {
     village.run(4.0);
     let first = round_under_way(&mut village, 0) + 1;
     for step in 0..150 {
@@ -117,7 +130,7 @@ fn a_crowd_of_followers_hellos_does_not_keep_a_restarted_voter_from_publishing()
             village.cut_power(1);
             village.start(1, 0);
         }
-        say_two_faced_hellos(&mut village, &puppets, first + step);
+        say_two_faced_hellos(&mut village, puppets, first + step);
         village.run(0.1);
     }
     assert_eq!(village.phase(1), Phase::Live, "14 s after it restarted");

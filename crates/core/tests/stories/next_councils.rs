@@ -138,6 +138,26 @@ fn a_friend_whose_disk_has_stalled_plays_on_afterwards_if_all_others_have_quit()
     assert!(village.accepts(2, "alone"), "{}", village.reason(2));
 }
 
+/// Only they have the last rounds, so it must not go on alone.
+#[test]
+fn a_friend_that_was_deaf_while_all_others_quit_plays_on_once_they_have_been_back() {
+    for seconds in [1, 4, 14] {
+        let mut village = Village::of(3);
+        disable(&mut village, 2, Fault::DeadDownlink);
+        assert!(plays(&mut village, HOST, seconds));
+        (0..2).for_each(|index| village.with(index, Peer::leave));
+        village.run(20.0);
+        (0..2).for_each(|index| village.cut_power(index));
+        village.cut.clear();
+        village.run(15.0);
+        assert_eq!(village.phase(2), Phase::Holding);
+        (0..2).for_each(|index| village.start(index, 2));
+        village.run(30.0);
+        assert!(village.accepts(2, "on we go"), "after {seconds} s: {}", village.reason(2));
+        village.assert_one_world(0..3);
+    }
+}
+
 #[test]
 fn leavers_do_not_hand_over_to_a_seat_that_has_lost_its_vote_key() {
     for step in 0..24 {

@@ -109,6 +109,24 @@ fn a_newcomer_joins_through_contacts_that_had_no_relay() {
     assert_recover([5_931_766, 5_931_087].map(scenario).into());
 }
 
+/// Five newcomers are restarted, each with contacts of which at most the founder has joined.
+#[test]
+fn newcomers_join_whose_contacts_lead_only_to_the_founder() {
+    assert_recover(vec![scenario(5_771_382)]);
+}
+
+/// Its only other contact is behind NAT, and has no relay yet.
+#[test]
+fn a_newcomer_joins_that_starts_as_one_of_its_contacts_stops() {
+    assert_recover(vec![scenario(5_771_500)]);
+}
+
+/// Any change to the core may take their causes away, which journal 2750 gives.
+#[test]
+fn other_worlds_that_were_once_stuck_recover() {
+    assert_recover([5_771_537, 5_771_644, 4_771_668].map(scenario).into());
+}
+
 /// In the first, ten newcomers wait. In the others, one of two seats has lost its log, and names only newcomers.
 #[test]
 #[should_panic(expected = "Stuck")]

@@ -105,7 +105,7 @@ fn instant(now: Micros) -> Instant {
 }
 
 /// The machine and port behind an address, if there is one.
-fn locate(addr: SocketAddr, stage: &Stage) -> Option<Endpoint> {
+pub fn locate(addr: SocketAddr, stage: &Stage) -> Option<Endpoint> {
     let SocketAddr::V4(addr) = addr else { return None };
     let peer = addr.ip().to_bits() ^ (10 << 24);
     ((peer as usize) < stage.ids.len()).then_some(Endpoint { peer, port: addr.port(), run: 0 })
