@@ -8,13 +8,15 @@
 We had argued that the same seats can have no more liars than before. [The search of handovers](../crates/core/src/council/tests/handover.rs) refuted that: the bound is a share of all voters, so a seat may begin to lie once there are ten, and nine seats with a quorum of five can then be split.
 Our first answer was to change the search's model, which only excused the loss of safety. Another model turned that down.
 
-**Fix.** A sponsor holds a voter's application back while the council that it would bring has no quorum, and the one without it has, as [a ban waits](2413-a-next-council-that-cannot-vote.md). It counts the applications that it has just published too.
+**Fix.** A sponsor holds back an application that would raise the quorum, until that many able seats have been heard since it came, much as [a ban waits](2413-a-next-council-that-cannot-vote.md). It counts the applications that it has just published too.
 The newcomer applies again until the dead are evicted.
+
+The first form counted any seat that had been heard lately. It passed the story and failed on real daemons, where the newcomer applied within a second of the crash.
 
 **Safety.** No rule of the ledger or of the vote changes. A held application is one that the network could have lost.
 
-**Cost.** Such a join waits for the evictions.
+**Cost.** A join that raises the quorum waits for the next heartbeats, or for the evictions.
 
-**What is left.** A crash just after the join, or in the moment before a sponsor notices, is one more than ten voters bear. Two sponsors do not see each other's applications until those are sealed.
+**What is left.** A crash just after the join is one more than ten voters bear. Two sponsors do not see each other's applications until those are sealed.
 
-**Test.** `a_join_waits_for_a_council_that_can_vote` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs), which was the expected failure.
+**Test.** `a_join_waits_for_a_council_that_can_vote` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs), which was the expected failure, and `so_does_one_that_comes_before_anyone_has_noticed_a_crash`.

@@ -9,7 +9,7 @@ use crate::net::Net;
 use crate::net::link::Link;
 use crate::params::{QUIET_BATCH, WINDOW};
 use crate::timeouts;
-use crate::types::{CouncilSettings, PeerId};
+use crate::types::{CouncilSettings, PeerId, Time};
 
 /// Whether a link's head is further behind than a quiet batch and the age of a heartbeat explain.
 pub(crate) fn lags(ledger: &Ledger, link: &Link) -> bool {
@@ -42,13 +42,22 @@ pub(crate) fn has_quorum(
     has_quorum_after(ledger, (&[], going), settings, can_vote)
 }
 
-/// Whether these applicants would take its quorum from a world of few voters. A council bears the liars among all
-/// voters, so they can raise the quorum before they have seats.
-pub(crate) fn would_stop(net: &Net, ledger: &Ledger, me: PeerId, coming: &[Application]) -> bool {
-    let can_vote = |it| it == me || net.find(it).is_some_and(|id| is_able(net, ledger, &net[id]));
+/// Whether these applicants may take its quorum from a world of few voters, by the seats that have been heard `since`
+/// the last applied. A council bears the liars among all voters, so they can raise the quorum before they have seats.
+pub(crate) fn may_stop(
+    net: &Net,
+    ledger: &Ledger,
+    me: PeerId,
+    (coming, since): (&[Application], Time),
+) -> bool {
+    let counts = |it: &Link| is_able(net, ledger, it) && it.silence(net.now) < net.now.since(since);
+    let can_vote = |it| it == me || net.find(it).is_some_and(|id| counts(&net[id]));
     let settings = ledger.succession.settings();
-    let goes_on = |coming| has_quorum_after(ledger, (coming, &[]), settings, can_vote);
-    ledger.roster.has_few_voters() && !goes_on(coming) && goes_on(&[])
+    let quorum = |coming| {
+        let councils = ledger.councils_after((coming, &[]), settings);
+        councils.iter().map(|it| it.council.thresholds().quorum()).max()
+    };
+    quorum(coming) > quorum(&[]) && !has_quorum_after(ledger, (coming, &[]), settings, can_vote)
 }
 
 fn has_quorum_after(

@@ -111,6 +111,19 @@ fn a_join_waits_for_a_council_that_can_vote() {
 }
 
 #[test]
+fn so_does_one_that_comes_before_anyone_has_noticed_a_crash() {
+    for seconds in [0.0, 0.5, 1.0] {
+        let mut village = Village::of(9);
+        village.houses[HOST].expired = Some(Vec::new());
+        (5..9).for_each(|index| village.cut_power(index));
+        village.run(seconds);
+        let newcomer = village.add(HOST);
+        assert!(plays(&mut village, HOST, 28), "{}", village.reason(HOST));
+        assert_eq!(village.phase(newcomer), Phase::Live);
+    }
+}
+
+#[test]
 fn leavers_count_the_seats_of_a_drawn_council_and_not_all_voters() {
     let mut village = Village::with_settings(12, |it| {
         (it.world.council.seats, it.world.council.liars_percent) = (8, 0);

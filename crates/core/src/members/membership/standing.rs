@@ -7,7 +7,6 @@ use crate::chain::parcel::Parcel;
 use crate::chain::roster::Member;
 use crate::context::Context;
 use crate::council::fence::Fence;
-use crate::members::next_council;
 use crate::net::link::Link;
 use crate::params;
 use crate::params::{QUIET_BATCH, WINDOW};
@@ -97,21 +96,6 @@ impl Membership {
             && application.is_valid(&ledger.world, replica.clock().read(cx.net.now).0)
             && ledger.gate.admits(from, application.certificate.as_ref()).is_ok()
             && application.possesses_its_key(cx.notary.scheme)
-            && (application.vote_key.is_none() || self.takes_voter(cx, ledger, application))
-    }
-
-    /// Counts a voter among those on their way in, unless the world would stop for it. It applies again until the
-    /// silent are evicted.
-    fn takes_voter(&mut self, cx: &Context, ledger: &Ledger, application: &Application) -> bool {
-        let (net, id) = (&cx.net, application.contact.id);
-        self.sponsored.retain(|_, (_, then)| net.now.since(*then) < net.time_to_seal());
-        let earlier = self.sponsored.values().map(|it| &it.0);
-        let coming = Vec::from_iter(earlier.chain([application]).cloned());
-        // A suspect's application is its answer, and adds no voter.
-        let is_harmless = ledger.roster.find(id).is_some_and(|(_, it)| it.is_voter())
-            || !next_council::would_stop(net, ledger, cx.me, &coming);
-        self.sponsored.extend(is_harmless.then(|| (id, (application.clone(), net.now))));
-        is_harmless
     }
 
     /// Applies to join if it is no member, and returns the changes to publish. Call this once a round.
@@ -146,6 +130,7 @@ impl Membership {
         if live || cause == Cause::Rejoining {
             changes.extend(self.own_change(net, ledger, certificate, cx.newest));
         }
+        changes.extend(self.release_applications(cx, ledger).into_iter().filter(|_| live));
         changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
         changes
     }

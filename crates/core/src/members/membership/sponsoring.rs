@@ -1,0 +1,44 @@
+//! Holding back an application that would raise the quorum, until enough seats have shown that they still run.
+
+use super::Membership;
+use crate::chain::change::{Application, Change};
+use crate::chain::ledger::Ledger;
+use crate::context::Context;
+use crate::members::next_council;
+use crate::timeouts;
+use crate::types::Time;
+
+impl Membership {
+    /// Takes an application that came at the time `since`. Returns the change to publish, unless that must wait.
+    pub fn sponsor(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        (application, since): (Application, Time),
+    ) -> Option<Change> {
+        let (net, id) = (&cx.net, application.contact.id);
+        // A suspect's application is its answer, and adds no voter.
+        let is_voter = ledger.roster.find(id).is_some_and(|(_, it)| it.is_voter());
+        if application.vote_key.is_some() && !is_voter && ledger.roster.has_few_voters() {
+            self.sponsored.retain(|_, (_, then)| net.now.since(*then) < net.time_to_seal());
+            let earlier = self.sponsored.values().map(|it| &it.0);
+            let coming = Vec::from_iter(earlier.chain([&application]).cloned());
+            if next_council::may_stop(net, ledger, cx.me, (&coming, since)) {
+                self.held_back.entry(id).or_insert((application, since));
+                return None;
+            }
+            self.sponsored.insert(id, (application.clone(), net.now));
+        }
+        Some(Change::Join(application.into()))
+    }
+
+    /// The applications that need wait no longer. One that has waited in vain is dropped, and its peer applies again.
+    pub(super) fn release_applications(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
+        let is_wanted = |(application, since): &(Application, Time)| {
+            cx.net.now.since(*since) < cx.net.duration(timeouts::HEAR_EVERYONE)
+                && ledger.roster.has_use_for(application)
+        };
+        let all = std::mem::take(&mut self.held_back).into_values();
+        all.filter(is_wanted).filter_map(|it| self.sponsor(cx, ledger, it)).collect()
+    }
+}
