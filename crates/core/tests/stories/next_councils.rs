@@ -111,6 +111,19 @@ fn a_join_waits_for_a_council_that_can_vote() {
 }
 
 #[test]
+fn so_does_one_that_comes_before_anyone_has_noticed_a_crash() {
+    for seconds in [0.0, 0.5, 1.0] {
+        let mut village = Village::of(9);
+        village.houses[HOST].expired = Some(Vec::new());
+        (5..9).for_each(|index| village.cut_power(index));
+        village.run(seconds);
+        let newcomer = village.add(HOST);
+        assert!(plays(&mut village, HOST, 28), "{}", village.reason(HOST));
+        assert_eq!(village.phase(newcomer), Phase::Live);
+    }
+}
+
+#[test]
 fn leavers_count_the_seats_of_a_drawn_council_and_not_all_voters() {
     let mut village = Village::with_settings(12, |it| {
         (it.world.council.seats, it.world.council.liars_percent) = (8, 0);
@@ -136,6 +149,26 @@ fn a_friend_whose_disk_has_stalled_plays_on_afterwards_if_all_others_have_quit()
     village.houses[2].is_frozen = false;
     village.run(15.0);
     assert!(village.accepts(2, "alone"), "{}", village.reason(2));
+}
+
+/// Only they have the last rounds, so it must not go on alone.
+#[test]
+fn a_friend_that_was_deaf_while_all_others_quit_plays_on_once_they_have_been_back() {
+    for seconds in [1, 4, 14] {
+        let mut village = Village::of(3);
+        disable(&mut village, 2, Fault::DeadDownlink);
+        assert!(plays(&mut village, HOST, seconds));
+        (0..2).for_each(|index| village.with(index, Peer::leave));
+        village.run(20.0);
+        (0..2).for_each(|index| village.cut_power(index));
+        village.cut.clear();
+        village.run(15.0);
+        assert_eq!(village.phase(2), Phase::Holding);
+        (0..2).for_each(|index| village.start(index, 2));
+        village.run(30.0);
+        assert!(village.accepts(2, "on we go"), "after {seconds} s: {}", village.reason(2));
+        village.assert_one_world(0..3);
+    }
 }
 
 #[test]
