@@ -564,3 +564,11 @@ fn a_log_whose_only_segment_is_empty_or_gone_fails_its_check() {
         world.fails("log verify --data a", "more had been synced");
     }
 }
+
+/// Either setting has systemd empty `/dev/shm` of the service's files when it stops.
+#[test]
+fn the_shipped_unit_has_no_setting_that_removes_the_watermark() {
+    let unit = include_str!("../../../../deploy/murmuration.service");
+    let sets = |name| unit.lines().any(|line| line.split_once('=').is_some_and(|it| it.0 == name));
+    assert_eq!(["User", "DynamicUser", "RemoveIPC"].map(sets), [true, false, false]);
+}
