@@ -82,6 +82,8 @@ pub fn describe_recovery(roll: &Roll) -> String {
         .into(),
         "- If they are running behind a network cut, it is also all that they go on to deliver."
             .into(),
+        "- Peers that joined after this history ends may not have been asked. If one runs, recover there."
+            .into(),
         "- The same goes for bans and changes of the settings. Repeat any that this peer lacks."
             .into(),
     ];
