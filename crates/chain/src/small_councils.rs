@@ -102,6 +102,21 @@ impl SmallCouncils {
         self.ended().find(|it| it.0.seats.iter().any(owes)).map(|(it, until)| (it.name, until))
     }
 
+    /// A seat's words on all the councils that have ended, unless the one in which it sits is among these.
+    pub fn words_if_unknown(&self, sitting: CouncilName, peer: PeerId) -> Vec<Abdication> {
+        let is_unknown = self.0.iter().all(|it| it.name != sitting);
+        self.0
+            .iter()
+            .filter(|_| is_unknown)
+            .filter_map(|it| self.abdication(it.name, peer))
+            .collect()
+    }
+
+    /// Whether the council in a word has ended here in another round.
+    pub fn ended_otherwise(&self, word: &Abdication) -> bool {
+        self.ended().any(|(it, until)| it.name == word.council && until != word.round)
+    }
+
     /// A seat's word that a council has ended.
     pub fn abdication(&self, name: CouncilName, peer: PeerId) -> Option<Abdication> {
         let council = self.0.iter().find(|it| it.name == name)?;

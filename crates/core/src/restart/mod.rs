@@ -36,6 +36,8 @@ pub(crate) struct Restart {
     next_own_proof: Time,
     /// Its own word that a council has ended, which it was shown while it took that one to be sitting.
     abdication: Option<Abdication>,
+    /// It has been shown its own word that a council ended in another round than in this history.
+    has_two_ends: bool,
     /// When it next calls the seats of small councils that have ended.
     next_council_call: Time,
     resealed: Resealed,
@@ -67,6 +69,7 @@ impl Restart {
             held: None,
             next_own_proof: now,
             abdication: None,
+            has_two_ends: false,
             next_council_call: now,
             resealed: Resealed::default(),
             never_ran,

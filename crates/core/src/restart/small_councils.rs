@@ -93,12 +93,31 @@ impl Restart {
         ledger.small_councils.sitting().filter(|_| sits).map(Message::Sitting)
     }
 
-    /// Shows a seat its own word that the council in which it sits has ended, if there is one.
+    /// Shows a seat its own word that the council in which it sits has ended, if there is one. A former member
+    /// that sits in a council which this history lacks is shown any of its words, since it may have ended that one anew.
     pub fn on_sitting(cx: &mut Context, ledger: &Ledger, from: PeerId, council: CouncilName) {
         if let Some(word) = ledger.small_councils.abdication(council, from)
             && cx.rate_limits.replies.covers(cx.net.now, from, REPLY_COST)
         {
             cx.net.send_message(from, None, Message::Abdication(Box::new(word)));
+        }
+        if ledger.roster.find(from).is_none()
+            && !cx.is_stalled()
+            && let words @ [_, ..] = &ledger.small_councils.words_if_unknown(council, from)[..]
+            && cx.rate_limits.replies.covers(cx.net.now, from, REPLY_COST)
+        {
+            let word = words[cx.net.rng.usize(..words.len())];
+            cx.net.send_message(from, None, Message::Abdication(Box::new(word)));
+        }
+    }
+
+    /// What to add to the reason in a status, once this run has been shown that its key ended a council twice.
+    pub fn fork_advice(&self) -> &'static str {
+        if self.has_two_ends {
+            ". This world has split in two: a peer of another history has this peer's signature, so one of the two \
+             went on from an old copy of its disk. The owner must choose one, and give the other's peers new folders"
+        } else {
+            ""
         }
     }
 
@@ -109,6 +128,8 @@ impl Restart {
         ledger: &Ledger,
         abdication: &Abdication,
     ) -> bool {
+        self.has_two_ends |= ledger.small_councils.ended_otherwise(abdication)
+            && abdication.is_by(&ledger.world, cx.me);
         if ledger.small_councils.sitting() != Some(abdication.council)
             // A false checkpoint can have had it sign for any name.
             || ledger.councils().all(|it| it.seat_of(cx.me).is_none())

@@ -1019,6 +1019,8 @@ fn fork_with_new_seats_goes_on(is_restarted: bool) -> bool {
     village.cut.clear();
     village.run(60.0);
     assert!(village.accepts(1, "on we go"));
+    assert!(!village.reason(1).contains("split in two"));
+    assert!(!is_restarted || village.reason(0).contains("split in two"), "nobody is told");
     village.accepts(friend, "in its place")
 }
 
