@@ -12,6 +12,6 @@
 
 **Cost.** One page of memory stays in use for each key until a reboot.
 
-**Limit.** A log from before its founder's first vote has no count, so no watermark shows it to be old. To call every such log old would also refuse a second migration of one folder.
+**A second hole.** A log from before its founder's first vote has no count, so no watermark showed it to be old. Such a log is now old if the watermark counts any vote. That alone would refuse a second migration of one folder, so the file also names its founding, and says nothing of any other. Release 427adc4f takes the longer file for a reboot.
 
-**Test.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy`.
+**Tests.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy` and `a_founders_log_from_before_its_first_vote_is_known_for_a_copy`.

@@ -6,6 +6,8 @@
 
 **Cause.** The driver denies a peer that is not named a vote key, although the ledger lets a recovery seat it.
 
-**Still open.** No cure has been tried.
+**Fix.** The core gets the key and holds it back. It uses it to countersign a recovery, and for as long as the roster then lists the peer as a voter.
 
-**Test.** `known_issue_only_a_named_voters_identity_can_recover_its_world`.
+**Cost.** A guest of such a world now has a file `vote-key`.
+
+**Test.** `a_guest_can_recover_a_world_that_names_its_voters`, on real daemons.

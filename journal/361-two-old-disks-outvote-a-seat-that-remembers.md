@@ -34,3 +34,6 @@ In 1,000 such ambushes none was stuck, and no wrong answer lacked an excuse. In 
 That left a council of nine or more bearing one old disk. [470](470-old-disks-in-a-larger-council.md) extends the rule to every size.
 
 `known_issue_a_grown_quorum_of_rebooted_seats_waits_for_the_last` shows the price.
+
+**The shipped unit** made every restart a reboot, since `DynamicUser` implies `RemoveIPC`. It now names a fixed user, and lists the protections that it had by implication.
+`the_shipped_unit_has_no_setting_that_removes_the_watermark` reads the file. It was checked with `systemd-analyze verify`, and has not been run under systemd.

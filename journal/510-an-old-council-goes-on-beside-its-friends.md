@@ -41,3 +41,6 @@ Let the seat now run on the second, and be called by the first: that is the fork
 Only the order in which the two were made differs, and no round, signature or timer records that. So a rule that stops the fork stops the true log too, at the word of anyone who kept the fork's. The events that were given out twice are lost either way.
 
 By the same symmetry, a true log is stopped if its key ended a council in a fork while the true world still has that council. So is a machine that is resumed with its memory from that council's time, fork or not.
+
+**It need not go on unawares.** A former member that sits in a council which the caller's history lacks is shown one of its old words. If that council has ended in another round in its own history, its status says that the world has split.
+Only its own signature can cause that, and nobody is stopped. The test of the first case now asserts it. Only that seat is told, and not if the council ended in the same round in both histories.

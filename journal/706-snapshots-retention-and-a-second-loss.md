@@ -16,3 +16,5 @@ So either a log keeps all that follows the newest snapshot, which has no bound w
 Dropping only the empty rounds within a stretch was not built. It takes segments that are rewritten, and a replay that crosses rounds with no proofs. It would only slow the growth, since the events themselves must stay.
 
 No cure was tried for the third.
+
+**No rule can give the second a bound.** Events may be any bytes, and with no snapshot they are the only state on any disk. After more of them than the bound, a log has either passed it or lost some. Only the empty rounds between them could go.

@@ -1,0 +1,17 @@
+# 2700. A recovery gave up the events of a survivor that its folder never knew
+
+**Found by** an independent model that tested recoveries, as a lead. The model that fixed it reproduced it on real daemons.
+
+**How it showed.** The owner's peer crashed or left, another joined, and all who knew both crashed. After 40 s or 100 s the owner started its folder and recovered the world. That kept 1 of 21 accepted events. With no wait it kept all.
+
+**Cause.** Only the survivor has the other's address, as that of a former member. It had never had an answer there, so its knocks had grown rare, and both roll calls fell into one pause. A peer also did not ask a stranger that had called the roll there.
+
+**Fix.** While its world holds, a peer may knock at each former member once a second. A roll call also asks the strangers that have called one.
+
+**Other design.** To refuse a recovery at a folder that has reached nobody would refuse the usual one, in which all others have died.
+
+**Cost.** A member that names a third party's address and leaves has each peer send one or two knocks of 56 bytes a second there, while the world holds. That is limited to eight such keys and 48 peers.
+
+**What is left.** If the folder has a new address or is not among the last eight who left, and no lasting contact runs, neither side has the other's address. The folder then gets just the messages that it would if the survivor were dead, so no rule can tell. The summary before a recovery says so.
+
+**Tests.** `a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached`, `a_stranger_that_calls_the_roll_is_asked_in_turn` and `known_issue_a_roll_call_misses_a_survivor_if_neither_has_the_others_address`. Real daemons kept 21 of 21 after waits of 40, 55 and 100 s.
