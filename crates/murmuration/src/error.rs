@@ -270,7 +270,8 @@ pub enum Stopped {
     ChecksumNeeded(Position),
     /// It has seen two proofs that conflict, so it will not be live again.
     #[error(
-        "this peer's history is not the world's; keep its data directory, and join with an empty one"
+        "this peer's history is not the world's; repair it if its status says so, or else keep its data directory, \
+         and join with an empty one"
     )]
     Diverged,
     /// Only a stream or a call ends like this: a file could not be read. The peer is still running, and

@@ -126,7 +126,10 @@ impl Judge {
             None => self.doubts.forked.filter(|it| position <= it.1).map(|(branch, _)| branch),
         };
         let needs_repair = self.log_stands_through.is_some();
+        // It was read at another peer, so only this one is at fault.
+        let is_standing = history.is_some() && read.is_none_or(|stands| position <= stands);
         match read.into_iter().chain(self.log_stands_through).min() {
+            Some(stands) if position > stands && is_standing => Err(Stopped::Diverged),
             Some(stands) if position > stands => Err(GivenUp { stands, needs_repair }.into()),
             _ => Ok(Some(Bookmark { history: Some(histories.history_at(position)), ..place })),
         }

@@ -134,8 +134,9 @@ impl Subscription {
 
     /// Takes its position to be of the history that stands now. Returns whether that is news.
     pub(crate) fn rebase(&mut self) -> bool {
-        let history = lock(&self.source.state.judge).histories.history_at(self.cursor.position);
-        self.history.replace(history) != Some(history)
+        let judge = lock(&self.source.state.judge);
+        let history = judge.histories.history_at(self.cursor.position);
+        judge.log_stands_through.is_none() && self.history.replace(history) != Some(history)
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Delivery, Stopped>> {

@@ -35,6 +35,7 @@ fn a_game_whose_events_were_given_up_is_told_however_it_resumes() {
     let told = GivenUp { stands: Position(1), needs_repair: true };
     assert_eq!(next(&mut bob.subscribe(last)), Err(told));
     assert_eq!(next(&mut bob.subscribe(last.position)), Err(told));
+    assert!(matches!(bob.check(ann.place()), Err(Stopped::Diverged)), "that place stands");
     let mut stream = bob.subscribe(Position(0));
     assert_eq!([next(&mut stream), next(&mut stream)], [Ok("before".into()), Err(told)]);
     assert!(matches!(repair(&game.dir.path().join("bob")), Err(StartError::DirectoryInUse(_))));
@@ -735,7 +736,8 @@ fn a_reader_of_the_new_history_waits_at_a_live_peer_that_has_yet_to_hear_of_it()
     let mut stream = bob.subscribe(stream.bookmark());
     assert_eq!(stream.next_timeout(Duration::from_secs(1)).map_err(|it| it.to_string()), Ok(None));
     let _ann = game.start("ann", Some(&bob));
-    assert_eq!(next(&mut stream), Err(GivenUp { stands: Position(1), needs_repair: true }));
+    assert!(matches!(stream.next_timeout(Duration::from_secs(30)), Err(Stopped::Diverged)));
+    assert_eq!(bob.status().stands_through, Some(Position(1)));
 }
 
 #[test]
