@@ -1,6 +1,6 @@
 # Some eased fault tests, run at their old sizes
 
-Several fault tests were made smaller when their bugs seemed cured. A model ran some at their old sizes, in the simulator, at a build with ledger version 2. **None has been restored in the check yet,** since the core was still changing.
+Several fault tests were made smaller when their bugs seemed cured. A model ran some at their old sizes, in the simulator, at a build with ledger version 2. [2800](2800-eased-fault-tests-restored.md) has since restored them.
 
 | Test | At its old size | Processor time |
 |---|---|---|

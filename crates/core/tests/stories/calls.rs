@@ -111,6 +111,66 @@ fn a_live_peer_says_that_it_is_delayed_where_paths_are_too_long_for_the_rounds()
     assert_eq!(cause(&mut village), Cause::Delayed);
 }
 
+/// Makes a call in every round for so long. Each must end within 40 rounds, and only those accepted be delivered.
+fn calls_end_in_time(village: &mut Village, rounds: usize, mend: fn(&mut Village)) {
+    village.houses[0].expired = Some(Vec::new());
+    let mut tickets = Vec::new();
+    for round in 0..rounds + 40 {
+        if round == rounds {
+            mend(village);
+        }
+        tickets.extend((round < rounds).then(|| village.publish(0, "mine").ok()));
+        if let Some(ticket) = round.checked_sub(40).and_then(|made| tickets[made]) {
+            let house = &village.houses[0];
+            let is_refused = house.expired.as_ref().unwrap().contains(&ticket);
+            assert!(is_refused || house.answers.contains_key(&ticket), "a call hangs");
+        }
+        village.run(0.1);
+    }
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+    let accepted = tickets.iter().flatten().filter(|it| village.houses[0].answers.contains_key(it));
+    assert_eq!(accepted.count(), village.story(1).iter().filter(|it| *it == "mine").count());
+}
+
+#[test]
+#[should_panic(expected = "a call hangs")]
+fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
+    let mut village = Village::of(5);
+    village.far.extend((0..5).map(|index| (index, Duration::from_millis(100))));
+    village.run(3.0);
+    village.houses[1].expired = Some(Vec::new());
+    village.publish(1, "caught").unwrap();
+    (2..5).for_each(|index| village.cut_power(index));
+    village.run(0.3);
+    for index in 2..5 {
+        village.start(index, 0);
+    }
+    village.run(1.0);
+    calls_end_in_time(&mut village, 30, |_| ());
+}
+
+/// It goes on hearing heartbeats and nothing else, as a peer does that has no time for the rest.
+#[test]
+#[should_panic(expected = "a call hangs")]
+fn known_issue_a_peer_that_is_losing_ground_takes_calls_that_hang() {
+    let mut village = Village::of(5);
+    village.houses[1].expired = Some(Vec::new());
+    for round in 0..60 {
+        if round == 42 {
+            village.forger = Some(Box::new(|_, to, frame| {
+                if to == 0 && !matches!(frame, Frame::Heartbeat(_)) {
+                    *frame = Frame::Have(Round(0), Vec::new());
+                }
+            }));
+        }
+        village.publish(1, "theirs").unwrap();
+        village.run(0.1);
+    }
+    assert_eq!(cause(&mut village), Cause::Delayed);
+    calls_end_in_time(&mut village, 45, |it| it.forger = None);
+}
+
 /// Each start is so quick that the survivor's links stay alive, and a daemon's timer begins at zero.
 #[test]
 fn quick_restarts_of_its_neighbours_do_not_slow_a_peers_timer() {

@@ -1,0 +1,35 @@
+# 2800. Eased fault tests, restored
+
+**Who found it.** An independent model that read every change to a fault test since `97098353`.
+
+**Cause.** Tests lost seeds, peers or limits when their bugs seemed cured, or when they failed on busy machines.
+
+**Fix.** The old form is back where the table says so, and no passing test was removed. What fails is an expected failure. Runs that do not fit the gate are in `scripts/check long_searches`. **That step had not been run when this was written.** Results are simulated unless they name the daemon.
+
+| Test | Verdict |
+|---|---|
+| `followers_cannot_make_restarted_voters…`, `noisy-timers`, `laggard-asks`, `two-losses` | The finder saw their old limits in the diffs. They were left alone |
+| Hubs with a tenth of a core | Seeds 2 to 8 are a long search |
+| `heal-split` | Bounded. Publishing must resume within 7,500 ms, and last took 7,015 |
+| Twenty friends behind a slow relay | Restored, and **fails**: seed 1 of 0 to 5 is stuck. The expected failure admits only `Stuck`, on two of those six at most. If none is stuck, it searches on |
+| `flapping-hubs` | Restored. Seeds 7 to 39 are a long search |
+| Hubs with a fortieth of a core | Restored. Seeds 2 to 19 are a long search |
+| A member behind where votes fill the lines | Restored. Seeds 100 to 999 are a long search, and may have no miss |
+| The slow join | Seeds 138 and 2 may again fail only by the join, which takes 7.0 s and is bounded at 9. Both are judged, where the first failure used to end the loop. Seed 135 refuses 2.4% of first tries, and is an expected failure of its own, with a floor of 97%. That is **still untraced** |
+| `five_seats_go_on_when_two_have_skipped…` | Kept, since the model's disk now keeps what a real log does. `known_issue_seats_that_are_given_a_young_checkpoint_hold_the_world` has the fault |
+| `a_newcomer_joins_through_contacts_that_had_no_relay` | Kept. Its seeds are the same, and the model passes contacts on as real tickets now do |
+| The two stories of [902](902-events-before-the-trusted-hello.md) | The old assertion is back beside the new one, and **fails in both**, where one used to pass. They are expected failures. The guest is still warned, as the newer forms show |
+| Empty rounds past a recovery | `known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops` was already back |
+| The mark of a ticket | The form in which nobody confirms it is back, and **fails**. The expected failure admits only a newcomer that waits with no event |
+| Players that have quit | Judged at once again, when both wait. The form that allows 45 s more is a second test |
+| `lan`, and the patient flood with no other load | Kept. They match `97098353`, and the default machines have expected failures |
+| The patient flood's seeds | All eight of a batch are checked for violations before a slow one is reported |
+| `doors-open` | The p99 of all calls is held to 1,000 ms again, and **fails**, with 1,116 among 30 peers. That is an expected failure, bounded at 1,600, and the full size is a long search. The scenario's own limits stay |
+| The daemon's `publish_all` | Restored. Any 503 fails the test, which [pauses once caused](1700-real-tests-under-pauses.md) |
+| The owner's order | Restored to one try, in the two tests that were eased |
+| Skyreach's `churn` | **Not restored.** Its bots still rest, and [the fault](1901-large-events-at-a-starved-peer.md) keeps its expected failure |
+| The bindings' showdowns | **Not restored.** A second commitment after a crash is [documented](1600-a-second-commitment.md), and has no expected failure |
+| Modelled clients | **Not restored.** The runs of 90,000 still rest on the kinder model |
+| The swarm's router | Kept, as a repair of the harness |
+| `layers.rs` | **Not restored.** It is no fault test, and a module's files may name it on purpose |
+| The audits' readers, P18 and P37 | Not part of this change |
