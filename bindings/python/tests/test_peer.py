@@ -4,6 +4,7 @@ import asyncio
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -13,10 +14,12 @@ from conftest import Daemon, state_at, wait_until
 
 from murmuration_peer import (
     Event,
+    Game,
     GivenUp,
     Item,
     Peer,
     Refused,
+    Session,
     StillPending,
     Stopped,
     Unknown,
@@ -211,7 +214,8 @@ def test_the_owner_goes_on_without_bob(tmp_path: Path) -> None:
     ann.stop()
 
 
-def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_path: Path) -> None:
+def overruled(tmp_path: Path) -> tuple[Peer, Peer, Event]:
+    """Ann's peer, Bob's, and the event of his that her recovery gave up."""
     ann = enter(tmp_path, "ann")
     bob = enter(tmp_path, "bob", ann.status().contact)
     ann.stop()
@@ -226,6 +230,26 @@ def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_pa
             read = next(item for item in peer.events() if isinstance(item, Event))
             peer.stop()
     bob = Peer(tmp_path / "world.toml", tmp_path / "bob", join=peer.status().contact, listen=HERE)
+    return peer, bob, read
+
+
+def test_a_peers_states_go_on_when_its_session_repairs_it(tmp_path: Path) -> None:
+    ann, bob, _ = overruled(tmp_path)
+    wait_until(lambda: bob.status().state == "diverged")
+    states, seen = bob.states(), list[str]()
+    reader = threading.Thread(target=lambda: seen.extend(it.state for it in states))
+    reader.start()
+    game = Session(bob, Game)
+    game.wait_until(lambda: game.is_ready, 120)
+    wait_until(lambda: "live" in seen or not reader.is_alive())
+    bob.stop()
+    ann.stop()
+    reader.join(120)
+    assert "live" in seen and seen.index("stopped") == len(seen) - 1
+
+
+def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_path: Path) -> None:
+    peer, bob, read = overruled(tmp_path)
     with pytest.raises(GivenUp, match="repair") as told:
         list(bob.events(read.position, read.history))
     bob.stop()

@@ -5,8 +5,8 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_executor::ThreadPool;
-use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bytes, Node, OwnerKey, Position, Post};
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture, ready};
+use murmuration::{Bytes, Node, OwnerKey, Phase, Position, Post};
 use murmuration_game::shell::{Shell, Slot};
 use serde::Serialize;
 use serde_json::json;
@@ -29,7 +29,7 @@ pub struct Answer {
 /// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
 pub struct Bridge {
     node: Arc<Mutex<Option<Node>>>,
-    session: Slot,
+    session: Arc<Slot>,
     streams: Mutex<HashMap<u64, Stream>>,
     waiter: ThreadPool,
 }
@@ -41,7 +41,7 @@ impl Bridge {
             ThreadPool::builder().pool_size(1).name_prefix("murmuration-bridge").create()?;
         Ok(Self {
             node: Arc::default(),
-            session: Slot::default(),
+            session: Arc::default(),
             streams: Mutex::default(),
             waiter,
         })
@@ -98,10 +98,14 @@ impl Bridge {
             Request::Status => ready(status(&node?)).boxed(),
             Request::Live => node?.live().map(|live| ok(live?)).boxed(),
             Request::NextState { last } => {
-                let mut states = node?.states();
+                let (mut states, place) = (node?.states(), self.node.clone());
+                let mut session = Some(Arc::downgrade(&self.session));
                 async move {
                     while let Some((state, cause)) = states.next().await {
-                        if Some((state, cause)) != last {
+                        if let Some(session) = session.take_if(|_| state == Phase::Stopped) {
+                            OptionFuture::from(session.upgrade().map(|it| it.repaired())).await;
+                            states = lock(&place).as_ref().map_or(states, Node::states);
+                        } else if Some((state, cause)) != last {
                             return ok(json!({"state": state, "cause": cause, "reason": cause.to_string()}));
                         }
                     }

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use murmuration::{
-    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
-    Options, OwnerKey, PeerId, Pending, Position, Post, PublishError, Revealed, Roll, Showdown,
-    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, Topic, describe_recovery,
+    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, GivenUp,
+    KeyFate, Node, Options, OwnerKey, PeerId, Pending, Position, Post, PublishError, Revealed,
+    Roll, Showdown, ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, Topic,
+    describe_recovery,
 };
 use murmuration_game::GameError;
 use murmuration_game::shell::{Shell, Slot};
@@ -33,10 +34,14 @@ pub struct Peer {
 }
 
 struct Inbox {
+    /// The one that `stream`, `states` and `desynced` are of.
+    node: Node,
     stream: Subscription,
     states: States,
     /// The place of the last event or snapshot polled.
     applied: Bookmark,
+    /// A game with a session was told to go back to this position, and has polled nothing later since.
+    gone_back_to: Option<Position>,
     /// While this is open, the stream waits.
     snapshot: Option<Pending<Result<Option<Snapshot>, Stopped>>>,
     /// Asked again after each answer about a snapshot.
@@ -62,7 +67,9 @@ impl Peer {
         let inbox = Inbox {
             stream,
             states: node.states(),
+            node: node.clone(),
             applied: after,
+            gone_back_to: None,
             snapshot,
             desynced,
             wake_ups,
@@ -90,14 +97,7 @@ impl Peer {
         request: &str,
         shell: Shell<'_>,
     ) -> Result<String, GameError> {
-        let (before, answer) = (self.node(), self.session.call(&self.node, verb, request, shell));
-        let node = self.node();
-        if !std::ptr::eq(before.options(), node.options()) {
-            let inbox = &mut *self.inbox();
-            (inbox.stream, inbox.states) = (node.subscribe(inbox.applied), node.states());
-            inbox.desynced = node.desynced();
-        }
-        answer
+        self.session.call(&self.node, verb, request, shell)
     }
 
     pub(crate) fn publish(
@@ -198,7 +198,7 @@ impl Peer {
         let mut inbox = self.inbox();
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
-        let next = match inbox.next_in_stream(&self.node()) {
+        let next = match self.next_across_repairs(&mut inbox) {
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
             Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
@@ -208,6 +208,27 @@ impl Peer {
                 if inbox.lent.is_empty() { c"".as_ptr().cast() } else { inbox.lent.as_ptr() };
             Item { data, length: inbox.lent.len(), ..item }
         }))
+    }
+
+    /// A session gets across a recovery by itself. So beside one, the stream tells of that once and goes on.
+    fn next_across_repairs(&self, inbox: &mut Inbox) -> Result<Option<Filled>, Stopped> {
+        inbox.follow(self.node());
+        let stopped = match inbox.next_in_stream() {
+            Err(stopped) => stopped,
+            next => return next,
+        };
+        match (&stopped, self.session.is_repairing()) {
+            (&Stopped::GivenUp(GivenUp { stands, needs_repair }), Some(_)) => {
+                let stands = stands.min(inbox.applied.position);
+                let is_news = inbox.gone_back_to.replace(stands) != Some(stands);
+                if !needs_repair {
+                    inbox.subscribe();
+                }
+                if is_news { Err(stopped) } else { Ok(None) }
+            }
+            (_, Some(is_repairing)) if is_repairing || inbox.follow(self.node()) => Ok(None),
+            _ => Err(stopped),
+        }
     }
 
     fn expect<T: Send + 'static>(
@@ -235,7 +256,28 @@ impl Inbox {
         self.wake_ups.entry(time).or_default()
     }
 
-    fn next_in_stream(&mut self, node: &Node) -> Result<Option<Filled>, Stopped> {
+    /// Turns to the peer that a session has started again. Returns whether that is news.
+    fn follow(&mut self, node: Node) -> bool {
+        let is_news = !std::ptr::eq(self.node.options(), node.options());
+        if is_news {
+            (self.states, self.node) = (node.states(), node);
+            self.subscribe();
+        }
+        is_news
+    }
+
+    fn subscribe(&mut self) {
+        self.stream = match self.gone_back_to {
+            // The game has no checksum for that position, but the peer has just said that it stands.
+            Some(stands) => self.node.read_again(stands),
+            None => self.node.subscribe(self.applied),
+        };
+        (self.applied, self.desynced, self.woken) =
+            (self.stream.bookmark(), self.node.desynced(), None);
+        self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
+    }
+
+    fn next_in_stream(&mut self) -> Result<Option<Filled>, Stopped> {
         let Some(snapshot) = &mut self.snapshot else { return self.next_delivery() };
         let Some(answer) = snapshot.try_take() else { return Ok(None) };
         self.snapshot = None;
@@ -244,13 +286,12 @@ impl Inbox {
             Some(snapshot) => {
                 (self.applied, self.wake_ups, self.results) =
                     (snapshot.bookmark(), BTreeMap::new(), VecDeque::new());
+                self.gone_back_to = None;
                 (Item::placed(Kind::Snapshot, self.applied), snapshot.bytes)
             }
             None => at(Kind::NoSnapshot, Position(0)),
         });
-        (self.stream, self.desynced, self.woken) =
-            (node.subscribe(self.applied), node.desynced(), None);
-        self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
+        self.subscribe();
         item.map(Some)
     }
 
@@ -264,7 +305,7 @@ impl Inbox {
         let place = self.stream.bookmark();
         let (history, time_ms) = (place.history.unwrap_or_default().0, millis(self.stream.time()));
         let mut applied = |kind, timestamp: Timestamp, peer: PeerId| {
-            self.applied = place;
+            (self.applied, self.gone_back_to) = (place, None);
             let (timestamp, broadcaster) = (timestamp.0, peer.0);
             Item { time_ms, timestamp, broadcaster, ..Item::placed(kind, place) }
         };

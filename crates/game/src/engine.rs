@@ -42,6 +42,8 @@ pub(crate) struct Engine {
     pub node: Node,
     pub player: Player,
     pub signal: Arc<Signal>,
+    /// It sets this before it stops its peer for a repair. Whoever passes on the new peer clears it.
+    pub is_repairing: tokio::sync::watch::Sender<bool>,
     waker: Waker,
     source: Source,
     saver: Saver,
@@ -56,7 +58,7 @@ pub(crate) struct Engine {
     sender: Option<Sender>,
     /// Whether the outbox is known to be of this world.
     has_entered: bool,
-    ended: Option<GameError>,
+    pub ended: Option<GameError>,
 }
 
 enum Source {
@@ -107,6 +109,7 @@ impl Engine {
             sender: None,
             has_entered: false,
             ended: None,
+            is_repairing: Default::default(),
             waker: signal.clone().into(),
             signal,
             node,
@@ -515,6 +518,7 @@ impl Engine {
             {
                 (self.states, self.goal) = (stream::pending().boxed(), None);
                 self.wait(Wait::Recovery, GOING_BACK.into());
+                self.is_repairing.send_replace(true);
                 self.restore(restore::repair(node));
             }
             GameError::Stopped(

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use futures_util::future::OptionFuture;
 use murmuration::{Node, OwnerKey, Stopped};
 use serde_json::json;
+use tokio::sync::watch;
 
 use super::orders::{Remote, Second};
 use super::report::Update;
@@ -19,6 +20,7 @@ use crate::{GameError, MoveId};
 pub struct Slot {
     table: Mutex<Option<Table>>,
     signal: Mutex<Option<Arc<Signal>>>,
+    is_repairing: Mutex<Option<watch::Receiver<bool>>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -56,6 +58,7 @@ impl Slot {
                     Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?, topic, topics)?;
                 let (signal, answer) =
                     (engine.signal.clone(), json!([engine.player.account, engine.unsettled()]));
+                *lock(&self.is_repairing) = Some(engine.is_repairing.subscribe());
                 *table = Some(Table { engine, versions: [opening.0, opening.1], second: None });
                 *lock(&self.signal) = Some(signal);
                 Ok(answer.to_string())
@@ -63,11 +66,17 @@ impl Slot {
             "call" => {
                 let table = table.as_mut().ok_or(Stopped::Shutdown)?;
                 let answer = table.call(request, shell);
-                *lock(node) = Some(table.engine.node.clone());
+                let Engine { node: now, ended, is_repairing, .. } = &table.engine;
+                let before = lock(node).replace(now.clone());
+                if ended.is_some()
+                    || before.is_some_and(|it| !std::ptr::eq(it.options(), now.options()))
+                {
+                    is_repairing.send_replace(false);
+                }
                 answer
             }
             "close" => {
-                (*table, *lock(&self.signal)) = (None, None);
+                (*table, *lock(&self.signal), *lock(&self.is_repairing)) = (None, None, None);
                 Ok("null".into())
             }
             _ => Err(GameError::BadRequest(format!("a game has no call `{verb}`"))),
@@ -77,6 +86,21 @@ impl Slot {
     /// Ends once the session has work that the update which gave `seen` may have missed, or is closed.
     pub fn changed(&self, seen: u64) -> impl Future<Output = Option<()>> + use<> {
         OptionFuture::from(lock(&self.signal).as_ref().map(|it| it.changed(seen)))
+    }
+
+    /// Whether the session has stopped its peer, to start it again. It is `None` without a session.
+    pub fn is_repairing(&self) -> Option<bool> {
+        lock(&self.is_repairing).as_ref().map(|it| *it.borrow())
+    }
+
+    /// Ends once no repair is under way.
+    pub fn repaired(&self) -> impl Future<Output = ()> + use<> {
+        let is_repairing = lock(&self.is_repairing).clone();
+        async move {
+            if let Some(mut is_repairing) = is_repairing {
+                _ = is_repairing.wait_for(|it| !it).await;
+            }
+        }
     }
 }
 

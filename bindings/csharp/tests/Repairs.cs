@@ -1,0 +1,93 @@
+// A game that polls its peer while its session repairs that. Run it in an empty directory.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Murmuration;
+using Murmuration.Games;
+
+static class Repairs
+{
+    class Idle : Game { }
+
+    static void Main()
+    {
+        var host = new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20 } };
+        var guest = new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0" };
+        using (var ann = new Peer(host))
+        {
+            Say(ann, "first");
+            guest.Ticket = ann.Ticket;
+            using (var bob = new Peer(guest))
+            {
+                Until(() => bob.Status.State == State.Live && !bob.Status.Reason.Contains("its seat"));
+                ann.Dispose();
+                GoOnAlone(bob, "lost");
+                guest.Place = bob.Status.Place;
+            }
+        }
+        using (var ann = new Peer(host))
+        {
+            GoOnAlone(ann, "second");
+            guest.Ticket = ann.Ticket;
+            using (var bob = new Peer(guest)) PollAcrossTheRepair(bob);
+        }
+        Console.WriteLine("Repairs work in C#.");
+    }
+
+    static void PollAcrossTheRepair(Peer peer)
+    {
+        var seen = new List<string>();
+        bool isWoken = false;
+        Action poll = () =>
+        {
+            try
+            {
+                foreach (Item item in peer.Poll())
+                {
+                    if (item.Kind == Kind.Event) seen.Add(item.Text);
+                    isWoken |= item.Kind == Kind.Time;
+                }
+            }
+            catch (GivenUpException error) { seen.Add($"back to {error.Stands}"); }
+        };
+        using (var game = new Session<Idle>(peer))
+        {
+            peer.WakeAt(peer.Status.TimeMs + 100);
+            Until(() => seen.Count > 2 || (seen.Count == 2 && isWoken && game.IsReady), poll + (() => game.Update()));
+        }
+        string story = string.Join(", ", seen);
+        if (story != "back to 1, second") throw new Exception("Broken: " + story);
+    }
+
+    static void GoOnAlone(Peer peer, string words)
+    {
+        Until(() => peer.Status.State == State.Holding);
+        Finish(peer, peer.CallRollAsync());
+        Finish(peer, peer.RecoverAsync("ann/world.toml.owner-key"));
+        Say(peer, words);
+    }
+
+    static void Say(Peer peer, string words)
+    {
+        Until(() => peer.Status.State == State.Live);
+        Finish(peer, peer.PublishAsync(words));
+    }
+
+    static void Finish(Peer peer, Task call)
+    {
+        Until(() => call.IsCompleted, () => peer.Poll().Count());
+        call.Wait();
+    }
+
+    static void Until(Func<bool> holds, Action frame = null)
+    {
+        for (DateTime deadline = DateTime.UtcNow.AddMinutes(2); !holds(); Thread.Sleep(2))
+        {
+            if (DateTime.UtcNow > deadline) throw new TimeoutException();
+            frame?.Invoke();
+        }
+    }
+}
