@@ -426,7 +426,9 @@ impl Roster {
                 .for_each(|it| it.is_ready = it.vote_key.is_some()),
             Change::Renew(certificate) => self.certify(gate, author, certificate),
             Change::Revoke(revocation) => {
-                if gate.revoke(revocation, self.slots.contains_key(&revocation.player)) {
+                let slot = self.slots.get(&revocation.player);
+                let is_void = gate.spares_last_voter() && slot.is_some_and(|&it| self.is_last(it));
+                if !is_void && gate.revoke(revocation, slot.is_some()) {
                     self.dismiss_barred(gate, round);
                 }
             }
@@ -504,6 +506,15 @@ impl Roster {
         }
         self.departing.retain(|&(_, other)| other != slot);
         self.acquit(slot);
+    }
+
+    /// Lists an applicant unchecked, in a copy that serves only to foresee a council.
+    pub(crate) fn suppose_joined(&mut self, application: &Application, round: Round) {
+        let key = application.vote_key.as_ref().map(|(key, _)| key.clone());
+        match self.slots.get(&application.contact.id) {
+            Some(&slot) => self.readmit(slot, round, None),
+            None => _ = self.admit(Member::new(application.contact, key, round + WINDOW, [0; 8])),
+        }
     }
 
     /// Gives a member the address and the vote key in its application, and cancels any dismissal.

@@ -11,7 +11,9 @@ mod keys;
 mod outbox;
 mod reader;
 mod runs;
+mod sections;
 mod topics;
+mod trail;
 mod trust;
 mod whole;
 
@@ -26,7 +28,7 @@ use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
     HistoryId, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer,
-    Phase, Post, Refused, Round, Ticket, Time,
+    Phase, Position, Post, Refused, Round, Ticket, Time,
 };
 
 use self::connections::{Connections, Needs};
@@ -37,6 +39,7 @@ use self::inbox::Inbox;
 pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
 use self::outbox::Outbox;
 use self::reader::{Hands, Reader, Trouble};
+pub use self::sections::SealedSections;
 use self::trust::Trust;
 use crate::wire::{Hello, MAX_REPLY_BYTES, Object, Reply, Request, Standing, VERSION};
 use crate::{ConnectionId, Link};
@@ -94,7 +97,7 @@ impl Client {
         );
         let outbox = Outbox::new(identity.clone(), scope, secret, link.world.round_ms);
         let mut cursor = Cursor::new(link.world.round_ms, topics.clone());
-        cursor.reset(start.place());
+        cursor.resume_after(start.place());
         let trust = Trust::new(&link, shared.scheme);
         let hands = Hands { trust, cursor, inbox: Inbox::default(), outbox };
         let reader = reader::new(topics.clone(), start, &shared);
@@ -122,8 +125,13 @@ impl Client {
 
     /// Reads from another start. Items that were not read yet are dropped.
     pub fn restart(&mut self, now: Time, start: Start) {
-        self.hands.inbox = Inbox::default();
-        self.ended.take_if(|it| matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory));
+        // Nothing compares the run of its old place any more, so its receipts may be of a lost one.
+        let cut =
+            std::mem::take(&mut self.hands.inbox).cut.filter(|it| Start::After(it.0) == start);
+        self.hands.outbox.keys.go_back(cut.map_or(Position(0), |it| it.0.position));
+        self.ended.take_if(|it| {
+            matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory | Ended::ChecksumNeeded(_))
+        });
         self.read_from(start);
         self.wake(now);
     }
@@ -145,8 +153,8 @@ impl Client {
     /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
     /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
     ///
-    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes, or
-    /// until all clients together have used 65,536 more keys, unless the key is [recalled](Self::recall_key).
+    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes.
+    /// Ledger version 1 forgets a key sooner once all clients have used 65,536 more, unless it is [recalled](Self::recall_key).
     pub fn publish(
         &mut self,
         now: Time,
@@ -215,6 +223,7 @@ impl Client {
         }
         let has_moved = self.connections.server().map(|it| it.id) != self.server;
         let is_live = self.phase == Phase::Live && !needs.is_waiting;
+        self.hands.outbox.ledger_version = self.ledger_version();
         let live = is_live.then_some((&self.hands.trust, self.reader.ledger()));
         self.hands.outbox.work(now, live, &mut self.connections);
         let next = if needs.has_work || has_moved { now } else { now + TICK };
@@ -235,6 +244,8 @@ impl Client {
         let reading = self.hands.inbox.pop();
         if let (None, None, Some((place, time))) = (&reading, self.ended, self.hands.inbox.cut) {
             self.restart(now, Start::After(place));
+            // It has handed out that place itself.
+            self.hands.cursor.reset(place);
             self.hands.cursor.time = time;
         }
         reading
@@ -281,6 +292,12 @@ impl Client {
         self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)
     }
 
+    /// Its sections of a snapshot that is sealed past a position, if it takes only some topics. The first call has it
+    /// look out for one, and a later call gives it. Such fetches take about 10 kbit/s at the most, on average.
+    pub fn sealed_sections(&mut self, after: Position) -> Option<SealedSections> {
+        self.reader.sealed_sections(after)
+    }
+
     /// A number that rises whenever a client that is not live gets nearer to that. To start over does not count.
     pub fn headway(&self) -> u64 {
         (self.gains.1 + self.gains.0.len() as u64).0
@@ -310,7 +327,7 @@ impl Client {
     }
 
     fn read_from(&mut self, start: Start) {
-        self.hands.cursor.reset(start.place());
+        self.hands.cursor.resume_after(start.place());
         if self.is_comparing {
             self.set_comparing(false);
         }
@@ -360,8 +377,11 @@ impl Client {
     }
 
     fn choose(&mut self) -> Result<(), Trouble> {
-        if self.is_comparing && self.hands.cursor.unconfirmed().is_none() {
-            self.set_comparing(false);
+        let cursor = &self.hands.cursor;
+        let must_compare =
+            cursor.is_bare() || (self.is_comparing && cursor.unconfirmed().is_some());
+        if self.topics.is_some() && must_compare != self.is_comparing {
+            self.set_comparing(must_compare);
         }
         self.review_history()?;
         let server = self.connections.server();
@@ -436,8 +456,10 @@ impl Client {
                     self.reader.take(&mut self.hands, id, reply)?
                 };
                 if is_progress && is_server {
-                    self.connections.note_progress();
-                    self.gains.0.insert(object);
+                    match self.gains.0.insert(object) {
+                        true => self.connections.note_progress(),
+                        false => self.connections.note_repeat(),
+                    }
                     self.unknown_since.take_if(|_| is_part);
                 }
             }
@@ -490,6 +512,7 @@ impl Client {
                 Phase::CatchingUp
             }
             Some(_) if self.hands.cursor.is_in_doubt() => Phase::Holding,
+            Some(_) if self.hands.cursor.is_ahead_of_time() => Phase::Holding,
             Some(_) => Phase::Live,
         };
         if let Some(server) =

@@ -101,6 +101,7 @@ impl Whole {
             cursor.reset(Bookmark::default());
         }
         cursor.skip_to(position, trust);
+        cursor.judge_bare_place(&ledger)?;
         cursor.begin_at(&ledger)?;
         match &mut self.awaited {
             Some(awaited) => awaited.first = cursor.place,
@@ -122,6 +123,7 @@ impl Whole {
             .map_err(|(by, _)| Trouble::Liar(by))?;
         let ledger = follower.ledger.clone();
         self.vet(trust, cursor, &ledger)?;
+        cursor.judge_bare_place(&ledger)?;
         for block in &blocks {
             let place = |position| trust.place(position, Some(checksum_of_block(block)));
             for it in Presence::of(block) {
@@ -158,7 +160,10 @@ impl Whole {
     ) -> bool {
         let Some(awaited) = &mut self.awaited else { return true };
         awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
-        let Some(bytes) = awaited.download.whole() else { return false };
+        // The parts may have come before a fresh start, which has yet to pass the snapshot's position.
+        let Some(bytes) = awaited.is_sealed.then(|| awaited.download.whole()).flatten() else {
+            return false;
+        };
         let count = cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
         let before = Vec::from_iter(cursor.items.drain(..count));
         let place = before.last().map_or(awaited.first, |it| it.place);

@@ -5,6 +5,7 @@
 //! silent, then one that is direct, then the newest. The side with the higher key also follows the
 //! other's choice, so after simultaneous dials one connection falls idle, and closes.
 
+mod awaited;
 mod dials;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -20,6 +21,7 @@ use quinn_proto::{
 use rustls::pki_types::CertificateDer;
 use smallvec::SmallVec;
 
+use self::awaited::Awaited;
 use self::dials::Attempt;
 use super::backoff::Backoff;
 use super::certificate_check::{self, CertificateCheck};
@@ -119,8 +121,11 @@ pub struct Links {
     endpoint: Endpoint,
     passes: Passes,
     backoff: Backoff<RandomState>,
+    awaited: Awaited,
     /// The link that each unanswered knock is for.
     knocks: HashMap<Nonce, Far>,
+    /// The attempts that have ended unanswered. On a slow path their answers are still to come.
+    lapsed: HashMap<Nonce, (Far, Attempt)>,
     /// Those that have answered as another version, and have made no link since.
     of_other_version: HashSet<Far>,
     /// This machine's public IPv6 address, and those of the latest relayed knocks and answers.
@@ -164,7 +169,9 @@ impl Links {
             certificate_check,
             passes: Passes::new(now),
             backoff: Backoff::default(),
+            awaited: Awaited::default(),
             knocks: HashMap::new(),
+            lapsed: HashMap::new(),
             of_other_version: HashSet::new(),
             own_ipv6: None,
             ipv6_hints: VecDeque::new(),
