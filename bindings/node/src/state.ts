@@ -189,12 +189,22 @@ export const adoptState = (state: object): object => adoptFields(state, MAX_STAT
 export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): void {
   const rule = running!;
   running = { ...rule, changes: new Map(), depths: new Map(), isRehearsal: true };
+  const clone = structuredClone;
   try {
+    // The real one refuses a proxy, which would end the rehearsal before it has seen the constants.
+    globalThis.structuredClone = (value) => {
+      try {
+        return clone(value);
+      } catch {
+        return wrap(adopt(value, MAX_STATE_DEPTH));
+      }
+    };
     Object.values(fresh).forEach(borrow);
     fill(wrap(fresh), wrap(adoptState(unwrap(old))));
   } catch {
     // Only the migration proper decides the outcome.
   }
+  Reflect.set(globalThis, "structuredClone", clone);
   running = { ...rule, marks: running.marks };
   requireUnchanged(running.marks);
   restore();

@@ -23,25 +23,36 @@ watched: dict[type, set[str]] = {}
 
 
 class _Field:
-    def __init__(self, name: str, default: Any) -> None:
-        self.name, self.default = name, default
+    """It hides nothing that a subclass gets from another base, since only some programs have it."""
+
+    def __init__(self, kind: type, name: str) -> None:
+        self.kind, self.name, self.default = kind, name, vars(kind).get(name, ABSENT)
+
+    def _hidden(self, owner: type) -> Any:
+        return _default(owner.__mro__[owner.__mro__.index(self.kind) :], self.name)
 
     def __get__(self, record: Any, owner: Any = None) -> Any:
-        value = self.default if record is None else record.__dict__.get(self.name, self.default)
-        if value is ABSENT:
+        if record is not None and (value := record.__dict__.get(self.name, ABSENT)) is not ABSENT:
+            return value
+        if (value := self._hidden(owner)) is ABSENT:
             raise AttributeError(f"{owner.__name__!r} object has no attribute {self.name!r}")
-        return value
+        return value.__get__(record, owner) if hasattr(type(value), "__get__") else value
 
     def __set__(self, record: Any, value: Any) -> None:
-        vars(record)[self.name] = value
+        if hasattr(type(hidden := self._hidden(type(record))), "__set__"):
+            hidden.__set__(record, value)
+        else:
+            vars(record)[self.name] = value
 
     def __delete__(self, record: Any) -> None:
-        if vars(record).pop(self.name, ABSENT) is ABSENT:
+        if hasattr(type(hidden := self._hidden(type(record))), "__delete__"):
+            hidden.__delete__(record)
+        elif vars(record).pop(self.name, ABSENT) is ABSENT:
             raise AttributeError(self.name)
 
 
-def _default(kind: type, name: str) -> Any:
-    found = (vars(base).get(name, ABSENT) for base in kind.__mro__)
+def _default(bases: Iterable[type], name: str) -> Any:
+    found = (vars(base).get(name, ABSENT) for base in bases)
     defaults = (it.default if type(it) is _Field else it for it in found)
     return next((it for it in defaults if it is not ABSENT), ABSENT)
 
@@ -50,18 +61,20 @@ def watch_fields(kind: type, names: Iterable[str]) -> None:
     for name in {*names} - watched[kind] if kind in watched else ():
         watched[kind].add(name)
         is_field = type(name) is str and not name.endswith("__")
-        if is_field and not hasattr(type(default := _default(kind, name)), "__get__"):
-            setattr(kind, name, _Field(name, default))
+        if is_field and not hasattr(type(_default(kind.__mro__, name)), "__get__"):
+            setattr(kind, name, _Field(kind, name))
 
 
 def watch_if_bypassed(game: type) -> None:
     modules = _modules(game)
-    members = [it for module in modules.values() for it in [*vars(module).values()]]
+    members = [it for module in modules.values() for it in [*vars(module).items()]]
     kinds = [it for it in [*borrowers] if it.__module__ in modules]
     bases = {base for kind in kinds for base in kind.__mro__}
-    members += [it for base in bases for it in vars(base).values()]
-    codes = [code for it in members for code in _codes(it)]
-    found = [it for it in codes if it.co_name not in _HARMLESS_IN and _BYPASSES & {*it.co_names}]
+    members += [it for base in bases for it in vars(base).items()]
+    methods = {id(object.__setattr__), id(object.__delattr__)}
+    bypasses = _BYPASSES | {name for name, it in members if id(it) in methods}
+    codes = [code for _, it in members for code in _codes(it)]
+    found = [it for it in codes if it.co_name not in _HARMLESS_IN and bypasses & {*it.co_names}]
     # A field that no record has yet is named by a string in that code.
     names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
     for kind in kinds if found else ():

@@ -25,8 +25,8 @@ class _Computed:
     value: Any
     contents: list[tuple[Any, list[Any]]]
     """The value's containers, each with what it held when the value was computed."""
-    sources: set[_Computed]
-    """The other cached values that were read to compute it."""
+    sources: list[tuple[Any, str]]
+    """The other cached properties that were read to compute it, each after its record."""
 
 
 @contextmanager
@@ -90,6 +90,17 @@ def kept_fields(record: Any) -> dict[str, Any]:
     return fields
 
 
+def _note_read(record: Any, name: str, read: set[_Computed]) -> None:
+    """Reads a value's sources too, as computing it would. The rule may have stored their records."""
+    left = [(record, name)]
+    for owner, field in left:
+        if field not in vars(owner) and (owner is not record or field != name):
+            getattr(owner, field)
+        elif (it := _computed(owner).get(field)) and it not in read:
+            read.add(it)
+            left += it.sources
+
+
 class CachedProperty(cached_property[Any]):
     """It takes the place of a record's `cached_property`. With `__set__`, it sees every read."""
 
@@ -99,18 +110,23 @@ class CachedProperty(cached_property[Any]):
         if record is None:
             return self
         name = self.attrname
+        if running.sources is not None:
+            running.sources[id(record), name] = record, name
         if (value := vars(record).get(name, ABSENT)) is ABSENT:
             value = self._compute(record)
-        read, it = running.cached, _computed(record).get(name)
-        if read is not None and it and it not in read:
-            read.update([it], it.sources)
+        if running.cached is not None:
+            _note_read(record, name, running.cached)
         return value
 
     def _compute(self, record: Any) -> Any:
         if type(fields := vars(record)) is dict:
-            with noting_reads() as sources:
-                value = self.func(record)
-            it = _Computed(value, _contents(value), sources)
+            outer, running.sources = running.sources, {}
+            try:
+                with noting_reads():
+                    value = self.func(record)
+                it = _Computed(value, _contents(value), [*running.sources.values()])
+            finally:
+                running.sources = outer
             object.__setattr__(record, "__computed__", {**_computed(record), self.attrname: it})
         else:
             value = self.func(record)

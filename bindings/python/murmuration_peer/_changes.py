@@ -30,6 +30,8 @@ class _Running(threading.local):
     """The keys and the members of sets that the rule has removed, whose hashes may change now."""
     cached: set[Any] | None = None
     """The cached values that the rule has read from records which are not stored."""
+    sources: dict[tuple[int, str], tuple[Any, str]] | None = None
+    """The cached properties that have been read for the one that is being computed."""
 
 
 running = _Running()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import copy
 import itertools
 from collections import UserDict, UserList
 from collections.abc import (
@@ -68,19 +67,20 @@ class StoredDict(dict[Any, Any]):
         if old is ABSENT:
             key = running.adopt_key(key, self.depth or 0)
             if hasattr(self, "_order"):
-                changes.append((self._order, key, ABSENT, None, None))
                 self._order[key] = next(_ranks), key
         elif type(key) not in PLAIN and _may_change(key):
-            key = copy.deepcopy(
-                key
-            )  # the note must find its item even if the rule's record changes
+            _, key = self._place(key)  # the note must find its item even if either record changes
         changes.append((self, key, old, None, self.depth))
         dict.__setitem__(self, key, borrow(value))
 
-    def __delitem__(self, key: Any) -> None:
+    def _place(self, key: Any) -> tuple[int, Any]:
+        """A key's rank, and the dictionary's own object for it."""
         if not hasattr(self, "_order"):
             self._order = {it: (next(_ranks), it) for it in self}
-        _, key = place = self._order[key]
+        return self._order[key]
+
+    def __delitem__(self, key: Any) -> None:
+        _, key = place = self._place(key)
         open_changes().extend(
             [(self, key, self[key], None, None), (self._order, key, place, None, None)]
         )
@@ -235,6 +235,17 @@ class StoredList(UserList[Any]):
 
 
 class _BorrowedList(StoredList):
+    __class__ = list  # type: ignore[assignment]  # for `isinstance`
+
+    def __new__(cls, *items: Any) -> Any:
+        return list(*items)  # as `StoredDict` does
+
+    @classmethod
+    def of(cls, items: list[Any]) -> Any:
+        view = object.__new__(cls)
+        view.data = items
+        return view
+
     def _note(self, where: int | slice, given: list[Any]) -> None:
         """It is put back as a whole."""
 
@@ -318,5 +329,5 @@ def restorer(items: Any) -> Callable[[], None]:
 
 
 borrowers[dict] = lambda items: (_BorrowedDict.of(items), restorer(items))
-borrowers[list] = lambda items: (_BorrowedList(items), restorer(items))
+borrowers[list] = lambda items: (_BorrowedList.of(items), restorer(items))
 LISTS = frozenset({list, StoredList, _BorrowedList})

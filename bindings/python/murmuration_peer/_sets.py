@@ -183,6 +183,8 @@ for _name in ("or", "and", "sub", "xor"):
 
 
 class _BorrowedSet(StoredSet):
+    __class__ = set  # type: ignore[assignment]  # for `isinstance`
+
     def add(self, value: Any) -> None:
         self._items.add(value)
 

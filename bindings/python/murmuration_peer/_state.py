@@ -243,6 +243,7 @@ def undo(changes: list[Change]) -> None:
             container[key] = old
         elif old is ABSENT:
             dict.pop(container, key, None)
+            getattr(container, "_order", {}).pop(key, None)
         else:
             if key not in container and isinstance(container, StoredDict):
                 reordered[id(container)] = container

@@ -11,6 +11,7 @@ import pytest
 from conftest import Daemon
 
 from murmuration_peer import Event, Peer
+from murmuration_peer._peer import _Read
 
 
 def read_under_interrupts(source: Any, polls: bool = False, only_in: str = "") -> None:
@@ -48,6 +49,22 @@ def read_under_interrupts(source: Any, polls: bool = False, only_in: str = "") -
 def test_an_interrupted_peers_stream_loses_nothing(tmp_path: Path, polls: bool) -> None:
     with Peer.host(tmp_path / "ann", {"round_ms": 20}, listen="127.0.0.1:0") as peer:
         read_under_interrupts(peer, polls)
+
+
+def test_a_reader_takes_no_lock_that_the_peers_answers_need(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupted(read: Any, _: object) -> None:
+        read._condition.acquire()  # as when Ctrl-C comes at the start of its `with` block
+        raise KeyboardInterrupt
+
+    peer = Peer.host(tmp_path / "ann", {"round_ms": 20}, listen="127.0.0.1:0")
+    peer.wait_until_live(120)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(_Read, "add_done_callback", interrupted)
+        peer.events(1)
+    assert [peer.publish("x").result(30).position for _ in range(3)] == [1, 2, 3]
+    peer.stop()
 
 
 @pytest.mark.parametrize("only_in", ["", "_game.py"])  # the second is where items wait

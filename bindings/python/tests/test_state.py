@@ -143,9 +143,50 @@ def test_a_rules_own_list_or_set_changes_in_place_and_a_constant_is_put_back(pla
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize("claim", ["self.d[0] is bid", "isinstance(self.d[0], list)"])
-def test_known_issue_a_container_that_is_read_back_is_a_plain_one(playing: Any, claim: str) -> None:
-    assert told(playing(f"self.d[0] = bid = []\nctx.tell({claim})").play())
+@pytest.mark.parametrize("use", ["assert self.d[0] is bid", "heapq.heappush(self.d[0], 1)"])
+def test_known_issue_a_container_that_is_read_back_is_a_plain_one(playing: Any, use: str) -> None:
+    assert is_taken(playing(f"self.d[0] = bid = []\n{use}", "import heapq").play())
+
+
+def test_a_container_that_is_read_back_is_an_instance_of_its_class(playing: Any) -> None:
+    body = """
+        self.d[0], self.d[1], self.box = [], {1}, Box([[2]])
+        ctx.tell([isinstance(self.d[0], list), isinstance(self.d[1], set), dataclasses.asdict(self.box)])"""
+    game = playing(body, "@dataclass\nclass Box(Record): it: list")
+    assert told(game.play()) == [True, True, {"it": [[2]]}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_frozenset_minus_a_union_of_keys_is_sorted(playing: Any) -> None:
+    game = playing("ctx.tell(list(frozenset(a) - (self.d.keys() | self.d.keys())))")
+    assert told(game.play([1, 8])) == [1, 8]
+
+
+def test_a_key_that_is_assigned_again_and_then_changed_is_undone(playing: Any) -> None:
+    unit = "@dataclass\nclass Unit(Record):\n  hp: int\n  def __hash__(self): return 1"
+    body = "unit = Unit(9)\nself.d[unit] = 0\nself.d[unit] += 1\nunit.hp -= a\nself.d[unit] += 1"
+    game = playing(body, unit).load("null", index=1)
+    for harm in (0, 3, 3):
+        assert game.run("move", ["act", harm], "guess", 1) == ""
+        assert [(k.hp, it) for k, it in game.shell.states[1].d.items()] == [(9 - harm, 2)]
+        game.shell('["undo"]')
+        assert game.shell.states[1].d == {}
+
+
+@pytest.mark.parametrize("rules", [(0, 1), (1, 0)])
+def test_a_total_of_stored_constants_caches_alike_in_each_program(playing: Any, rules: Any) -> None:
+    shop = """
+class Item(Record):
+  @cached_property
+  def price(self): return 10
+class Kit(Record):
+  @cached_property
+  def price(self): return SWORD.price
+SWORD, KIT = Item(), Kit()"""
+    for screen in ("", "; KIT.price"):
+        game = playing("a and KIT.price\nself.d[a] = SWORD\nKIT.price", shop + screen)
+        assert [game.play(it) for it in rules] == ["", ""]
+        assert [vars(it) for it in game.state.d.values()] == [{"price": 10}] * 2
 
 
 def test_a_value_that_the_same_rule_has_stored_acts_as_a_stored_one(playing: Any) -> None:
@@ -453,6 +494,23 @@ def test_a_change_by_object_setattr_is_undone(playing: Any) -> None:
     game = playing("object.__setattr__(self, 'd', 7)\nraise Illegal")
     game.play()
     assert game.state.d == {}
+
+
+def test_object_setattr_is_undone_under_another_name(playing: Any) -> None:
+    game = playing("put(self, 'd', 7)\nraise Illegal", "put = object.__setattr__")
+    game.play()
+    assert game.state.d == {}
+
+
+@pytest.mark.parametrize("speed", ["3", "property(lambda self: 3)"])
+def test_a_watched_field_hides_nothing_of_a_subclasss_mixin(playing: Any, speed: str) -> None:
+    kinds = f"""
+        def put(it): object.__setattr__(it, "x", 1)
+        class Unit(Record): pass
+        class Flying: speed = {speed}
+        class Dragon(Unit, Flying): pass"""
+    game = playing("self.d[0] = Unit()\nself.d[0].speed = 1\nctx.tell(Dragon().speed)", kinds)
+    assert told(game.play()) == 3
 
 
 def test_a_frozen_record_that_changes_itself_is_stored_and_undone(module: Any) -> None:
