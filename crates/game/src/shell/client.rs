@@ -68,10 +68,9 @@ impl ClientSession {
 
     /// Adopts the moves in an outbox that another session has written to the same storage.
     pub fn merge_outbox(&mut self, bytes: &[u8]) {
-        let player = &mut self.engine.player;
         if let Ok((other, _)) = Outbox::read(Some(bytes), 0) {
-            player.outbox.merge(other);
-            player.settle();
+            self.engine.player.outbox.merge(other);
+            self.engine.settle();
         }
     }
 
