@@ -173,6 +173,7 @@ test("an inner part of a constant is as it was for the next rule, even if the co
 
 test("a constant that a migration stores and then changes is as it was for the next one", () => {
   const migrations = ["this.d = old.d; this.d.x = START; this.d.x.gold++", "for (const it of [old.d]) { it.x = START; it.x.gold++; } this.d = old.d"];
+  migrations.push("const d = structuredClone(old.d); d.x = START; d.x.gold++; this.d = d", `structuredClone([old.d]); ${migrations[1]}`);
   for (const migration of migrations) {
     const game = new Copy(`const START = { gold: 1 }; ${patched(playing("this.d.x = null"), migration).source}`);
     for (const _ of ["predicted", "final"]) {
@@ -223,6 +224,24 @@ function deepest(game: Copy, frames: number): number {
 test("a game's methods nest as deeply in one program as in another", () => {
   const game = playing("this.fill(a)", "fill(left) { [left - 1].forEach((it) => it > 0 && this.fill(it)); }");
   assert.deepEqual([deepest(game, 0), deepest(game, 2000)], [999, 999]);
+});
+
+test("running out of stack is no outcome of a move, in any program", () => {
+  const game = playing("const fill = (left) => left > 0 && !fill(left - 1); this.d.calls = a; fill(a)");
+  const edges = [0, 1000, 2000].map((it) => deepest(game, it));
+  for (const frames of [0, 1000, 2000]) {
+    for (const calls of edges) assert.match(deeper(frames, () => game.play(calls, 0)), /^$|^{"out_of_stack"/);
+  }
+  const before = game.save();
+  assert.match(game.play(1e9, 0), /^{"out_of_stack"/);
+  assert.equal(game.save(), before);
+  assert.match(playing("try { Math.max(...Array(1e6)); } catch (cause) { throw new Illegal('no', { cause }); }").play(0, 0), /^{"out_of_stack"/);
+  assert.match(playing("throw new Illegal(a)").play("Maximum call stack size exceeded", 0), /^{"illegal"/);
+});
+
+test("known_issue: a rule that catches its lack of stack nests as deeply in one program as in another", () => {
+  const game = playing("const fill = (left) => left > 0 && !fill(left - 1); try { fill(a); } catch { throw new Illegal('no'); }");
+  assert.throws(() => assert.equal(new Set([0, 1000, 2000].map((it) => deepest(game, it))).size, 1), assert.AssertionError);
 });
 
 test("known_issue: a function that is no method of the game nests as deeply in one program as in another", () => {
