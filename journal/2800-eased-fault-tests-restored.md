@@ -10,7 +10,7 @@
 |---|---|
 | `followers_cannot_make_restarted_voters…`, `noisy-timers`, `laggard-asks`, `two-losses` | The finder saw their old limits in the diffs. They were left alone |
 | Hubs with a tenth of a core | Seeds 2 to 8 are a long search |
-| `heal-split` | Bounded. Publishing must resume within 7,500 ms, and last took 7,015 |
+| `heal-split` | Bounded. Publishing must resume within 7,500 ms, and takes 6,225. An earlier build took 7,015 |
 | Twenty friends behind a slow relay | Restored, and **fails**: seed 1 of 0 to 5 is stuck. The expected failure admits only `Stuck`, on two of those six at most. If none is stuck, it searches on |
 | `flapping-hubs` | Restored. Seeds 7 to 39 are a long search |
 | Hubs with a fortieth of a core | Restored. Seeds 2 to 19 are a long search |
