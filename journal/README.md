@@ -349,6 +349,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [495](495-live-and-then-holding.md) A peer says `live` when a fault ends, and then holds
 - [541](541-hubs-and-standbys-at-once.md) The world stops for 6 s when the hubs and their standbys go at once
 - [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hung and accepted events came late
+- [2800](2800-eased-fault-tests-restored.md) Eased fault tests, restored
+- [2801](2801-refusing-by-the-expected-wait.md) Refusing calls by the expected wait did not stop them hanging
 
 ### Found while checking the fixes
 
@@ -594,6 +596,20 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2131](2131-a-status-as-a-place.md) A status lost its checksum as a place
 - [2132](2132-a-resumed-programs-numbers.md) A resumed program got old receipts
 - [2133](2133-the-eased-fault-tests-run-again.md) Some eased fault tests, run at their old sizes
+- [2600](2600-a-new-object-stays-plain.md) An object that a rule had just stored was no plain object
+- [2601](2601-an-operator-that-did-not-change-its-set.md) `|=` and `+=` left the caller's set or list unchanged
+- [2602](2602-a-record-that-left-its-set.md) A record could not change its hash after it had left its set
+- [2603](2603-ctrl-c-took-an-item.md) Ctrl-C took items from a Python stream
+- [2604](2604-a-snapshot-that-changed-a-rust-state.md) A snapshot changed a Rust game's state, or ended its session
+- [2610](2610-a-poll-that-threw-for-ever.md) A program's own readers did not outlast its session's repair
+- [2611](2611-a-refusal-with-no-ref.md) A WebSocket call with a bad field was refused with no `ref`
+- [2614](2614-a-key-that-was-assigned-twice.md) Undoing missed a Python record that was a key
+- [2615](2615-a-cached-total-of-constants.md) A cached total of constants gave two states
+- [2616](2616-a-descriptor-that-hid-a-mixin.md) A watched field hid a mixin's attribute
+- [2617](2617-setattr-under-another-name.md) `object.__setattr__` under another name was not undone
+- [2618](2618-a-frozenset-minus-keys.md) A frozenset minus a union of stored keys has hash order
+- [2619](2619-ctrl-c-froze-a-peer.md) Ctrl-C froze all calls of a Python peer
+- [2620](2620-a-rehearsal-that-ended-at-a-clone.md) A Node.js migration that cloned could change a constant
 
 ### Clients and gateways
 
@@ -627,6 +643,13 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2227](2227-an-old-recovery-moved-a-pin-back.md) An old recovery moved a later link's trustees back
 - [2228](2228-a-long-pause-in-an-outage.md) A page kept a long pause for a host in an outage
 - [2229](2229-a-restore-of-empty-rounds.md) A restore that loses only empty rounds stops a client's clock
+- [2650](2650-a-link-led-into-a-fork.md) A client followed a fork from before its link
+- [2651](2651-two-turns-through-two-recoveries.md) A move had two turns through two recoveries
+- [2652](2652-a-backup-repeats-a-given-up-move.md) A restored outbox makes a given-up move again
+- [2653](2653-a-snapshot-under-an-earlier-position.md) A client got a snapshot under an earlier position
+- [2654](2654-a-burst-on-a-slow-line.md) A client on a slow line never got past a burst
+- [2655](2655-a-restart-kept-a-lost-receipt.md) A client's restart kept the receipt of a lost event
+- [2656](2656-five-dead-gateways.md) Five dead gateways filled Chromium's queue of handshakes
 
 ### Recoveries and stored data
 
@@ -657,6 +680,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2324](2324-an-abandoned-call-ended-a-desync.md) A call for a snapshot that nobody waited for ended a desync
 - [2325](2325-a-record-that-does-not-decode.md) A record that did not decode had sound history set aside
 - [2326](2326-a-roll-call-that-dialled-nobody.md) A roll call never dialled a survivor
+- [2700](2700-a-survivor-that-the-folder-never-knew.md) A recovery gave up the events of a survivor that its folder never knew
+- [2701](2701-a-retry-at-a-peer-that-started-in-an-outage.md) A retry doubled at a peer that started with no log in an outage
+- [2702](2702-an-overruled-peer-blamed-its-reader.md) An overruled peer called a standing place given up
 
 ### The ledger, trust and councils
 
@@ -684,6 +710,14 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2421](2421-knocks-after-a-start-in-an-outage.md) A world held long after its network was back
 - [2422](2422-a-round-that-only-one-side-had-open.md) After a cut, a round that only one side had open delayed the world
 - [2423](2423-handshakes-that-fill-a-slow-relay.md) Twenty friends behind a slow relay stalled at their start
+- [2750](2750-five-stuck-seeds.md) Five stuck seeds
+- [2751](2751-two-quit-while-the-third-is-deaf.md) Two quit while the third is deaf
+- [2850](2850-a-bar-in-a-peers-own-log.md) A ban or an expiry in its own log kept a peer from starting
+- [2851](2851-a-host-that-locked-itself-out.md) A host that had once run on a clock far ahead could not start on the right one
+- [2852](2852-an-expiry-just-after-a-crash.md) An expiry just after a crash stops a small world
+- [2853](2853-a-ban-through-a-follower.md) A ban through a follower stopped a world in which a voter had just crashed
+- [2854](2854-a-public-name-with-a-port.md) A public name with a port spoiled a peer's tickets
+- [2855](2855-a-trial-that-took-its-own-quorum.md) The ordeal's sessions took their own world's quorum
 
 ### The API, migration and keys
 
