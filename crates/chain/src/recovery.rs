@@ -72,6 +72,9 @@ pub enum Rejected {
     /// The peer has no vote key.
     #[error("the peer that recovers a world must vote; start it again without follow-only")]
     FollowsOnly,
+    /// The world would give the peer no seat.
+    #[error("this peer cannot recover the world, and nothing was changed: {0}")]
+    Barred(crate::types::Barred),
     /// The peer has no history to go on from.
     #[error("this peer has no history; use the data directory of one that has been a member")]
     NoHistory,

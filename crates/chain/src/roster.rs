@@ -266,6 +266,13 @@ impl Roster {
         &self.former
     }
 
+    /// The few whose old folders an owner may recover from: the former members, and the voters if those are up to nine.
+    pub fn possible_recoverers(&self) -> Vec<Contact> {
+        let voters = self.candidates().nth(9).is_none().then(|| self.candidates());
+        let voters = voters.into_iter().flatten().map(|(_, it)| it.contact);
+        self.former.iter().copied().chain(voters).collect()
+    }
+
     /// Where a member or a former member was last said to be.
     pub fn address(&self, id: PeerId) -> Option<Contact> {
         let former = || self.former.iter().copied().find(|contact| contact.id == id);

@@ -131,7 +131,8 @@ impl Snapshots {
     /// In a council that bears no liar, one game's bug must still not spread. So a hash takes three
     /// reports, or two if there are only three seats or two games, or one if every other game waits.
     fn floor(&self, seats: usize, version: LedgerVersion) -> usize {
-        let is_game = |it: &&Offer| **it != NO_GAME_YET || version < LedgerVersion::V2;
+        let is_game =
+            |it: &&Offer| it.position != NO_GAME_YET.position || version < LedgerVersion::V2;
         let games = self.reports.values().flatten().filter(is_game).count();
         let waiting = self.reports.values().filter(|it| it.is_none()).count();
         (if seats > 3 && games >= 3 { 3 } else { 2 }).min(seats - waiting)

@@ -39,7 +39,7 @@ const CHAIN: Levels = &[
     &["council", "histories", "handover"],
     &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],
-    &["keys", "topics"],
+    &["keys", "receipts", "topics"],
     &["ledger"],
     &["marks", "memo", "lab", "descent"],
     &["verifier", "archive"],

@@ -279,6 +279,7 @@ impl Coded for CommandError {
                 | Rejected::BadSettings(_)
                 | Rejected::DatedAhead
                 | Rejected::CertifiedLater(_)
+                | Rejected::Barred(_)
                 | Rejected::LastVoter,
             ) => ErrorCode::BadRequest,
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,

@@ -93,6 +93,7 @@ impl From<CommandError> for ApiError {
                 | Rejected::BadSettings(_)
                 | Rejected::DatedAhead
                 | Rejected::CertifiedLater(_)
+                | Rejected::Barred(_)
                 | Rejected::LastVoter,
             ) => StatusCode::BAD_REQUEST,
             CommandError::Rejected(Rejected::NotLive) | CommandError::Stopped(_) => {

@@ -115,6 +115,17 @@ fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
 
 /// A former member's folder may not know of this peer, and its owner may start it only to recover the world.
 #[test]
+fn a_peer_that_holds_keeps_calling_a_crashed_voter_that_it_has_never_reached() {
+    let world = World::with("--round-ms 20");
+    let a = world.found("a");
+    let crashed = world.join("crashed", &a);
+    let address = crashed.listen().to_owned();
+    eventually("both sit", || (a.status()["council"]["seats"] == 2).then_some(()));
+    drop((a, crashed));
+    assert_keeps_calling(&world, &address);
+}
+
+#[test]
 fn a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached() {
     let world = World::with("--round-ms 20");
     let a = world.found("a");
@@ -126,6 +137,10 @@ fn a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached() {
     let forgotten = round() + 100;
     eventually("it is off the roster", || (round() > forgotten).then_some(()));
     drop((a, b));
+    assert_keeps_calling(&world, &address);
+}
+
+fn assert_keeps_calling(world: &World, address: &str) {
     let former = std::net::UdpSocket::bind(address).unwrap();
     let _a = world.start("a", "");
     former.set_read_timeout(Some(std::time::Duration::from_secs(6))).unwrap();

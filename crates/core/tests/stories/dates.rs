@@ -7,7 +7,10 @@ use std::time::Duration;
 use murmuration_core::wire::Frame;
 use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Phase, Rejected, Revocation};
 
-use crate::owner::{NEXT_YEAR_S, OWNER, certified, certify, enact, members, set_clock, standing};
+use crate::owner::{
+    NEXT_YEAR_S, OWNER, call_roll, certified, certify, enact, members, recovery_by, set_clock,
+    standing,
+};
 use crate::updates::pass_a_checkpoint;
 use crate::village::{Village, identity};
 
@@ -335,4 +338,17 @@ fn a_ban_through_a_follower_waits_for_a_crashed_voter_to_which_it_had_no_link() 
     village.run(35.0);
     assert!(village.with(follower, |peer, _| peer.has_enacted(&command)));
     assert_eq!(village.phase((crashed + 5) % 9), Phase::Live);
+}
+
+#[test]
+fn a_banned_peer_that_is_off_the_roster_takes_no_recovery() {
+    let mut village = Village::of(2);
+    let command = ban(&village, 1, TODAY_S);
+    enact(&mut village, 0, &command).unwrap();
+    village.run(30.0);
+    (0..2).for_each(|index| village.kill(index));
+    village.start(1, 0);
+    let roll = call_roll(&mut village, 1);
+    let command = recovery_by(&village, OWNER, &roll);
+    assert_eq!(enact(&mut village, 1, &command), Err(Rejected::Barred(Barred::Revoked)));
 }

@@ -204,8 +204,7 @@ fn a_founder_cannot_lead_a_newcomer_into_a_second_history_while_the_lasting_cont
 }
 
 #[test]
-#[should_panic(expected = "it passes for the latest")]
-fn known_issue_no_watermark_shows_a_log_from_before_its_founders_first_vote_to_be_old() {
+fn the_watermark_shows_a_log_from_before_its_founders_first_vote_to_be_old() {
     let mut village = Village::of(1);
     assert!(village.accepts(0, "accepted"));
     village.kill(0);

@@ -203,3 +203,35 @@ fn a_newcomer_that_hears_nothing_does_not_hold_the_founders_clock_back() {
     disable(&mut village, guest, Fault::DeadDownlink);
     assert!(plays(&mut village, HOST, 25), "{}", village.reason(HOST));
 }
+
+#[test]
+#[should_panic(expected = "the world holds")]
+fn known_issue_newcomers_with_different_sponsors_raise_the_quorum_of_a_world_with_dead_voters() {
+    for wait in 0..8 {
+        let mut village = Village::of(7);
+        (4..7).for_each(|index| village.cut_power(index));
+        village.run(2.0 + f64::from(wait) / 8.0);
+        (0..3).for_each(|contact| _ = village.add(contact));
+        village.run(40.0);
+        assert!(village.phase(HOST) == Phase::Live, "the world holds");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the host holds")]
+fn known_issue_a_guest_that_recovered_the_world_keeps_its_seat_beside_the_named_host() {
+    let mut village = Village::with_settings(1, |it| it.world.voters = vec![identity(HOST).id()]);
+    let guest = village.add(HOST);
+    village.run(10.0);
+    village.kill(HOST);
+    village.run(5.0);
+    crate::owner::begin_recovery(&mut village, guest);
+    village.run(20.0);
+    village.swap_disk(HOST, Vec::new());
+    village.start(HOST, guest);
+    village.run(40.0);
+    assert_eq!(village.phase(HOST), Phase::Live);
+    village.kill(guest);
+    village.run(30.0);
+    assert!(village.phase(HOST) == Phase::Live, "the host holds");
+}

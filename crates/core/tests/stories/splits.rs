@@ -475,3 +475,14 @@ fn seats_that_have_shown_no_game_do_not_count_as_games() {
     village.run(10.0);
     assert_eq!(sealed(&mut village), Some((2, 'a')));
 }
+
+#[test]
+fn a_seat_that_has_withdrawn_its_declaration_is_no_third_game_to_wait_for() {
+    let mut village = declared_once(4, 2);
+    play(&mut village, 1, "----a");
+    village.run(15.0);
+    assert_eq!(fetch(&mut village, 2, 0), None);
+    play(&mut village, 2, "aa");
+    village.run(15.0);
+    assert_eq!(sealed(&mut village), Some((2, 'a')));
+}

@@ -160,10 +160,18 @@ fn where_only_the_host_votes_no_guest_can_hold_it_up_and_one_that_quits_is_soon_
         village.world.voters = vec![crate::village::identity(0).id()];
         village.followers.extend(1..4);
     });
-    // This one asks for a vote all the same.
-    let greedy = village.add(0);
+    // This one has a vote key, which it holds back. Another asks for a vote all the same.
+    let modest = village.add(0);
+    let (greedy, head) =
+        (crate::village::identity(9), village.with(0, |it, now| it.status(now).round));
+    let rules = (&village.world.id(), murmuration_core::Scheme::Insecure);
+    let contact = murmuration_core::Contact::unresolved(greedy.id());
+    let application = murmuration_core::wire::Application::new(rules, &greedy, contact, head, 0);
+    let join = murmuration_core::wire::Change::Join(application.into());
+    village.with(1, |peer, now| peer.publish_change(now, join));
     village.run(20.0);
-    assert_eq!(village.phase(greedy), Phase::Joining);
+    assert_eq!(village.with(0, |peer, _| peer.slot_of(greedy.id())), None);
+    assert_eq!(village.phase(modest), Phase::Live);
     assert_eq!(village.with(0, |peer, now| peer.status(now)).council.seats, 1);
 
     village.with(1, |peer, now| peer.leave(now));

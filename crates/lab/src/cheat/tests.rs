@@ -113,23 +113,31 @@ fn no_flood_keeps_honest_publishers_from_their_share() {
     });
 }
 
-/// Of the seeds 1 to 80, only 51 shows it, so the last are tried first.
+/// Of the seeds 1 to 80, only 51 shows it.
 #[test]
 #[should_panic(expected = "honest events are slow")]
 fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
-    let test = |seed| {
+    assert_quick_in_a_patient_flood(49..57);
+}
+
+#[test]
+#[ignore = "run by `scripts/check long_searches`"]
+fn long_search_a_patient_flood_is_borne_on_the_seeds_that_once_showed_it() {
+    assert_quick_in_a_patient_flood(1..49);
+}
+
+fn assert_quick_in_a_patient_flood(seeds: std::ops::Range<u64>) {
+    let is_slow = |&seed: &u64| {
         let mut scenario = Scenario { seed, ..scenario(&[]) };
         scenario.cheaters.behaviours.push(Cheat::FloodPatiently);
         scenario.world.capacity_bytes_per_s = Some(200_000);
         let figures = simulate(&scenario, true).figures;
         assert_eq!((figures.violations, figures.misses), (0, 0));
-        (figures.latency_ms.p99 > 3000).then_some(seed)
+        figures.latency_ms.p99 > 3000
     };
-    for first in (0..7).rev().map(|eights| 8 * eights + 1) {
-        // All eight are judged first, so that a slow seed cannot hide another's violation.
-        let slow: Vec<u64> = (first..first + 8).into_par_iter().filter_map(test).collect();
-        assert!(slow.is_empty(), "honest events are slow on seeds {slow:?}");
-    }
+    // All are judged first, so that a slow seed cannot hide another's violation.
+    let slow: Vec<u64> = seeds.into_par_iter().filter(is_slow).collect();
+    assert!(slow.is_empty(), "honest events are slow on seeds {slow:?}");
 }
 
 #[test]

@@ -23,13 +23,22 @@ impl Membership {
             self.sponsored.retain(|_, (_, then)| net.now.since(*then) < net.time_to_seal());
             let earlier = self.sponsored.values().map(|it| &it.0);
             let coming = Vec::from_iter(earlier.chain([&application]).cloned());
-            if next_council::may_stop(net, ledger, cx.me, (&coming, since)) {
+            if next_council::may_stop(net, ledger, cx.me, (&coming, since)) && self.holds_on(cx) {
                 self.held_back.entry(id).or_insert((application, since));
                 return None;
             }
             self.sponsored.insert(id, (application.clone(), net.now));
         }
         Some(Change::Join(application.into()))
+    }
+
+    /// Whether the silent may yet be evicted. A seat that is heard and never able must not keep everyone out.
+    fn holds_on(&mut self, Context { net, .. }: &Context) -> bool {
+        let longest = net.duration(timeouts::EVICT_BEFORE_COMMAND);
+        let spell = self.holding_back.filter(|&(_, last)| net.now.since(last) < longest);
+        let first = spell.map_or(net.now, |(first, _)| first);
+        self.holding_back = Some((first, net.now));
+        net.now.since(first) < longest
     }
 
     /// The applications that need wait no longer. One that has waited in vain is dropped, and its peer applies again.
