@@ -3,24 +3,36 @@
 //! Any encoding leaves something out, such as the names of fields or a `Some`, so its own bytes cannot show that
 //! it has changed a value. The order within a collection does not count, since a move may hold a `HashSet`.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use serde::de::value::Error;
 use serde::ser::{self, Serialize, Serializer};
 
-/// It may differ between builds, so it is never stored.
-pub(crate) fn fingerprint(value: &(impl Serialize + ?Sized)) -> Result<u64, Error> {
-    value.serialize(Printer)
+pub(crate) struct Fingerprint {
+    /// It may differ between builds, so it is never stored.
+    pub hash: u64,
+    /// Whether `skip_serializing_if` has left out a field.
+    pub has_skipped: bool,
+}
+
+pub(crate) fn fingerprint(value: &(impl Serialize + ?Sized)) -> Result<Fingerprint, Error> {
+    let has_skipped = &Cell::new(false);
+    let hash = value.serialize(Printer { has_skipped })?;
+    Ok(Fingerprint { hash, has_skipped: has_skipped.get() })
 }
 
 fn hash(parts: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(parts)
 }
 
-struct Printer;
+#[derive(Clone, Copy)]
+struct Printer<'a> {
+    has_skipped: &'a Cell<bool>,
+}
 
 /// The hash of a value's parts so far.
-struct Parts(u64);
+struct Parts<'a>(u64, Printer<'a>);
 
 macro_rules! leaves {
     ($($method:ident($($name:ident: $type:ty),*);)*) => {$(
@@ -33,29 +45,29 @@ macro_rules! leaves {
 macro_rules! wrappers {
     ($($method:ident($($name:ident: $type:ty),*);)*) => {$(
         fn $method<T: Serialize + ?Sized>(self, $($name: $type,)* value: &T) -> Result<u64, Error> {
-            Ok(hash((stringify!($method), $($name,)* fingerprint(value)?)))
+            Ok(hash((stringify!($method), $($name,)* value.serialize(self)?)))
         }
     )*};
 }
 
 macro_rules! containers {
     ($($method:ident($($name:ident: $type:ty),*; $length:ty);)*) => {$(
-        fn $method(self, $($name: $type,)* _: $length) -> Result<Parts, Error> {
-            Ok(Parts(hash((stringify!($method), $($name),*))))
+        fn $method(self, $($name: $type,)* _: $length) -> Result<Parts<'a>, Error> {
+            Ok(Parts(hash((stringify!($method), $($name),*)), self))
         }
     )*};
 }
 
-impl Serializer for Printer {
+impl<'a> Serializer for Printer<'a> {
     type Ok = u64;
     type Error = Error;
-    type SerializeSeq = Parts;
-    type SerializeTuple = Parts;
-    type SerializeTupleStruct = Parts;
-    type SerializeTupleVariant = Parts;
-    type SerializeMap = Entries;
-    type SerializeStruct = Parts;
-    type SerializeStructVariant = Parts;
+    type SerializeSeq = Parts<'a>;
+    type SerializeTuple = Parts<'a>;
+    type SerializeTupleStruct = Parts<'a>;
+    type SerializeTupleVariant = Parts<'a>;
+    type SerializeMap = Entries<'a>;
+    type SerializeStruct = Parts<'a>;
+    type SerializeStructVariant = Parts<'a>;
 
     leaves! {
         serialize_bool(it: bool); serialize_char(it: char); serialize_str(it: &str); serialize_bytes(it: &[u8]);
@@ -90,8 +102,8 @@ impl Serializer for Printer {
         Ok(hash(("float", (!it.is_nan()).then(|| it.to_bits()))))
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Result<Entries, Error> {
-        Ok(Entries { sum: hash("map"), key: 0 })
+    fn serialize_map(self, _: Option<usize>) -> Result<Entries<'a>, Error> {
+        Ok(Entries { sum: hash("map"), key: 0, printer: self })
     }
 
     fn is_human_readable(&self) -> bool {
@@ -101,14 +113,20 @@ impl Serializer for Printer {
 
 macro_rules! parts {
     ($($kind:ident::$method:ident($($key:ident)?) by $join:expr;)*) => {$(
-        impl ser::$kind for Parts {
+        impl ser::$kind for Parts<'_> {
             type Ok = u64;
             type Error = Error;
 
             fn $method<T: Serialize + ?Sized>(&mut self, $($key: &'static str,)? value: &T) -> Result<(), Error> {
-                self.0 = $join(self.0, hash((fingerprint(value)?, $($key)?)));
+                self.0 = $join(self.0, hash((value.serialize(self.1)?, $($key)?)));
                 Ok(())
             }
+
+            $(fn skip_field(&mut self, $key: &'static str) -> Result<(), Error> {
+                _ = $key;
+                self.1.has_skipped.set(true);
+                Ok(())
+            })?
 
             fn end(self) -> Result<u64, Error> {
                 Ok(self.0)
@@ -130,22 +148,23 @@ parts! {
     SerializeStructVariant::serialize_field(key) by in_order;
 }
 
-struct Entries {
+struct Entries<'a> {
+    printer: Printer<'a>,
     sum: u64,
     key: u64,
 }
 
-impl ser::SerializeMap for Entries {
+impl ser::SerializeMap for Entries<'_> {
     type Ok = u64;
     type Error = Error;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
-        self.key = fingerprint(key)?;
+        self.key = key.serialize(self.printer)?;
         Ok(())
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
-        self.sum = self.sum.wrapping_add(hash((self.key, fingerprint(value)?)));
+        self.sum = self.sum.wrapping_add(hash((self.key, value.serialize(self.printer)?)));
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 //! need. JSON has no infinity, and neither it nor CBOR has `Some(None)`. RON has all that, and is the slowest.
 
 use std::error::Error;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -58,8 +58,22 @@ impl Encoding {
     ) -> Result<(Vec<u8>, u64), Box<dyn Error>> {
         let bytes = self.write(value)?;
         // A type's own code may not expect what a misreading gives it.
-        let loaded =
-            catch_unwind(|| Ok::<_, Box<dyn Error>>(fingerprint(&self.read::<T>(&bytes)?)?));
+        let loaded = catch_unwind(AssertUnwindSafe(|| {
+            let loaded: T = match self {
+                Self::Postcard => match postcard::take_from_bytes(&bytes)? {
+                    (loaded, []) => loaded,
+                    // The rest may be only a last field that is never read. If not, items may have changed places.
+                    (loaded, _) => {
+                        let right: T = Self::Ron.read(&Self::Ron.write(value)?)?;
+                        (self.write(&loaded)? == self.write(&right)?)
+                            .then_some(loaded)
+                            .ok_or("postcard misreads it")?
+                    }
+                },
+                _ => self.read(&bytes)?,
+            };
+            Ok::<_, Box<dyn Error>>(fingerprint(&loaded)?.hash)
+        }));
         Ok((bytes, loaded.map_err(|_| "loading it panics")??))
     }
 }
@@ -70,9 +84,11 @@ fn save<T: Serialize + DeserializeOwned>(
 ) -> Result<Vec<u8>, Box<dyn Error>> {
     let own = fingerprint(value)?;
     let mut trials = Vec::new();
-    for encoding in encodings {
+    // Postcard would take later bytes for a skipped field, which can nest until the stack is full.
+    let fits = |it: &&Encoding| !(own.has_skipped && matches!(it, Encoding::Postcard));
+    for encoding in encodings.iter().filter(fits) {
         match encoding.trial(value) {
-            Ok((bytes, loaded)) if loaded == own => return Ok(bytes),
+            Ok((bytes, loaded)) if loaded == own.hash => return Ok(bytes),
             trial => trials.push(trial),
         }
     }

@@ -230,6 +230,19 @@ fn a_snapshot_does_not_change_a_state_that_postcard_would_misread() {
 
     assert_kept!((NonZeroU8, Plot, Vec<u32>), (NonZeroU8::MIN, Plot::default(), vec![2, 5, 9, 7]));
     assert_kept!(Purse, Purse { shown: 1, gold: 2 }, Purse { shown: 0, gold: 2 });
+    assert_kept!(Vec<Purse>, [100, 0].map(|gold| Purse { shown: 0, gold }).into());
+}
+
+#[test]
+fn a_state_that_postcard_would_read_as_endlessly_nested_is_saved() {
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Bag {
+        kind: u8,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        contents: Vec<Bag>,
+    }
+
+    assert_kept!((Bag, Vec<u8>), (Bag { kind: 7, contents: vec![] }, vec![1; 512 * 512]));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
