@@ -4,6 +4,6 @@
 
 **The cause.** The union is a real set, so the frozenset on the left makes the result and the package is never called.
 
-**The fix.** There is none. The union was once no real set, which cured this but failed `isinstance` and `set.union(it)`. Both work at 427adc4f. Sort the result.
+**The fix.** There is none. The union was once no real set, which cured this but cannot serve for `isinstance` and `set.union(it)`. Both work at 427adc4f. Sort the result.
 
 **The test.** `test_known_issue_a_frozenset_minus_a_union_of_keys_is_sorted`, which is expected to fail.
