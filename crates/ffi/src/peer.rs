@@ -200,6 +200,10 @@ impl Peer {
         // not once for each event; and before its end, so that no call is left unanswered.
         let next = match self.next_across_repairs(&mut inbox) {
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
+            // Beside a session this comes only once, and is no end.
+            Err(told @ Stopped::GivenUp(_)) if self.session.is_repairing().is_some() => {
+                return Err(told);
+            }
             Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
