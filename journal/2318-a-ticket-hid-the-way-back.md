@@ -8,6 +8,8 @@
 
 **Fix.** The noted members follow the ticket's contacts, so the issuer keeps its say. If that very ticket has served before, the noted trustees replace its older ones. A new ticket keeps its own, since a recovery may have given up the noted ones.
 
-**Limit.** Bare `--join` contacts in a world with no lasting contacts are still used alone. They are believed by their majority, which noted members that have gone would spoil.
+**Bare contacts.** In a world with no lasting contacts, `--join` contacts are believed by their majority, which noted members that have gone would spoil. So the two lists are not merged. If the same contacts have served before and now fail for 5 s, the peer turns to the note, with no issuer. It swaps again after each 25 s of being stuck. To use the note alone would strand a peer whose contact runs and whose noted members have gone.
 
-**Test.** `a_guest_that_has_lost_its_log_comes_back_with_its_first_ticket_after_the_host_has_gone`.
+**Limit.** Contacts that have not served before are used alone, by choice. The player may have given them because the noted members are not to be believed, and a timeout must not undo that. `known_issue_bare_contacts_hide_the_noted_members…` shows it.
+
+**Tests.** `a_guest_that_has_lost_its_log_comes_back_with_its_first_ticket_after_the_host_has_gone`, and the daemon's `a_peer_that_has_lost_its_log_comes_back_with_its_first_command…`.

@@ -5,7 +5,7 @@ And a peer of whose log a repair had left nothing started from a checkpoint and 
 
 **The cause.** The file [`way-back`](329-a-way-back-beside-the-log.md) named no world, and outlived a repair.
 
-**The fix.** Its first line names the world, and another world's is ignored. A repair removes it.
+**The fix.** Its first line names the world, and another world's is ignored. A repair removes it, and [keeps only its members](2710-a-repair-left-no-way-in.md).
 
 **The tests.** `a_folder_that_has_lost_its_log_does_not_look_for_its_old_friends…` in [`games/founding.rs`](../crates/murmuration/tests/games/founding.rs), and `a_repaired_peer_does_not_start_from_the_given_up_checkpoint…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
 

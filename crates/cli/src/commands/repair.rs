@@ -50,7 +50,11 @@ fn describe(repaired: Option<Repaired>) -> String {
              from no later than that."
         ),
     };
-    let how = if needs_contact { ", with a ticket or `run --join CONTACT`" } else { "" };
+    let how = if needs_contact {
+        ", with a ticket or `run --join CONTACT` if most of the members that it knew have gone"
+    } else {
+        ""
+    };
     format!(
         "{lost} Any ban or change of the settings in those rounds is gone too, and the owner must \
          repeat it. Start the peer again{how}."

@@ -211,6 +211,26 @@ fn the_owner_recovers_a_world_from_a_copy_of_one_folder_with_or_without_its_vote
 }
 
 #[test]
+fn a_peer_that_has_lost_its_log_comes_back_with_its_first_command_after_that_contact_has_gone() {
+    let world = World::new();
+    let mut a = world.found("a");
+    let [b, c, d] = ["b", "c", "d"].map(|name| world.join(name, &a));
+    a.process.signal("TERM");
+    a.process.wait();
+    eventually("it notes those who stay", || {
+        let note = fs::read_to_string(world.path("b/way-back")).ok()?;
+        let noted = [&a, &c, &d].map(|it| note.contains(it.contact.split_once('@').unwrap().0));
+        (noted == [false, true, true]).then_some(())
+    });
+    b.publish(b"first").ok();
+    let mut b = b;
+    b.process.signal("TERM");
+    b.process.wait();
+    world.shell("rm -r b/log");
+    assert_eq!(world.join("b", &a).publish(b"second").ok()["position"], 2);
+}
+
+#[test]
 fn a_world_is_founded_once() {
     let world = World::new();
     let found = |file, data| {

@@ -25,7 +25,8 @@ pub struct Repaired {
     pub stands: Position,
     /// How many later positions the peer had delivered.
     pub dropped: u64,
-    /// None of the log stands, so the next start needs a contact to join through.
+    /// None of the log stands, so the peer joins as a newcomer, through the members that it last knew.
+    /// It needs another contact if most of those have gone.
     pub needs_contact: bool,
 }
 
@@ -151,12 +152,7 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     doubts.note_fork(stands, if head > stands { head } else { Position(0) });
     dir.set_doubts(&doubts)?;
 
-    // Its checkpoint and its members may be of the history that was given up.
-    for file in [way_back::FILE, way_back::GIVEN_FILE] {
-        if is_present(&dir.path().join(file))? {
-            dir.remove(file)?;
-        }
-    }
+    way_back::keep_only_contacts(dir)?;
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     for file in if_present(snapshots).map_err(FileError::at(&folder))?.unwrap_or_default() {

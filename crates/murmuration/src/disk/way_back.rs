@@ -11,17 +11,18 @@ use std::time::Duration;
 use murmuration_core::{Date, Record};
 use tokio::time::Instant;
 
-use crate::disk::secret_file::write_whole;
+use crate::disk::data_dir::DataDir;
+use crate::disk::secret_file::{is_present, write_whole};
 use crate::node::{State, world_name};
 use crate::world::owner::today;
 use crate::world::ticket::is_expired;
-use crate::{CheckpointId, Mark, NamedContact, Options, Phase, lock};
+use crate::{CheckpointId, FileError, Mark, NamedContact, Options, Phase, lock};
 
 /// A line for the world and its founding, one for the checkpoint, the date and the mark, and one for each member.
-pub(crate) const FILE: &str = "way-back";
+const FILE: &str = "way-back";
 /// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
 /// Then the world that they were for, and what `way-back` said at that time.
-pub(crate) const GIVEN_FILE: &str = "way-in";
+const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -32,6 +33,7 @@ const DATE_EVERY: Duration = Duration::from_secs(6 * 3600);
 const NOTED_MEMBERS: usize = 16;
 
 struct Note {
+    world: String,
     checkpoint: CheckpointId,
     date: Option<Date>,
     mark: Option<Mark>,
@@ -40,12 +42,17 @@ struct Note {
 
 impl Note {
     fn read(options: &Options) -> Option<Self> {
-        let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
-        let mut lines = text.lines();
         let own = world_name(&options.world.world, options.world.founding);
-        lines.next().filter(|it| it.starts_with(&own))?;
+        Self::of_any_world(&options.data_dir).filter(|it| it.world.starts_with(&own))
+    }
+
+    fn of_any_world(data_dir: &Path) -> Option<Self> {
+        let text = std::fs::read_to_string(data_dir.join(FILE)).ok()?;
+        let mut lines = text.lines();
+        let world = lines.next()?.to_owned();
         let mut words = lines.next()?.split(' ');
         Some(Self {
+            world,
             checkpoint: words.next()?.parse().ok()?,
             date: words.next().and_then(|it| it.parse().ok()).map(Date),
             mark: words.next().and_then(|it| it.parse().ok()),
@@ -54,15 +61,22 @@ impl Note {
     }
 }
 
+/// What a peer had noted before it lost its log.
+#[derive(Default)]
+pub(crate) struct Recalled {
+    pub checkpoint: Option<CheckpointId>,
+    /// The members to [fall back on](crate::Node::fall_back_on), if its contacts do not get it in.
+    pub spare: Vec<NamedContact>,
+}
+
 /// Gives a peer that has not joined yet the roots of its earlier runs, where its player has given none.
-/// Returns the checkpoint that it noted before it lost its log, if it has.
-pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<CheckpointId> {
+pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
     let has_log = !log.iter().all(|it| matches!(it, Record::Note(_)));
     if has_log && log.iter().any(Record::shows_membership) {
         // It goes by the later of its own trustees and its ticket's.
         options.expired = (options.mark.is_none() || options.expired)
             && Note::read(options).is_some_and(|it| is_expired(it.date));
-        return None;
+        return Recalled::default();
     }
     let path = options.data_dir.join(GIVEN_FILE);
     let world = world_name(&options.world.world, options.world.founding);
@@ -79,18 +93,18 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
         let expired = postcard::from_bytes::<(&str, &[u8], bool)>(rest).is_ok_and(|it| it.2);
         is_current.then_some((roots, expired))
     };
-    // The same ticket has got it in before, and it has noted other members since.
+    // The same ticket or contacts have got it in before, and it has noted other members since.
     let has_served = std::fs::read(&path).is_ok_and(|bytes| {
         let roots = postcard::to_stdvec(&(options.trust, options.mark, &options.join));
         roots.is_ok_and(|it| bytes.starts_with(&it))
     }) && kept().is_none()
-        && options.trust.is_some();
+        && (options.trust.is_some() || !options.join.is_empty());
     // Only a host that is known to have founded its world looks for it.
     let founds = options.found && (options.world.founding.is_none() || options.world.is_guests());
     if options.join.is_empty() && options.trust.is_none() && (has_log || !founds) {
         match kept() {
             Some(it) => ((options.trust, options.mark, options.join), options.expired) = it,
-            None if has_log => return None,
+            None if has_log => return Recalled::default(),
             None => {}
         }
         options.found &= options.join.is_empty();
@@ -105,13 +119,47 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
     {
         tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
     }
-    noted
+    // Contacts that are new may have been given because the noted members are not to be believed.
+    let falls_back =
+        has_served && options.trust.is_none() && options.world.lasting_contacts.is_empty();
+    let spare = Note::read(options).filter(|_| falls_back).map(|it| it.contacts);
+    Recalled { checkpoint: noted, spare: spare.unwrap_or_default() }
+}
+
+/// Forgets every checkpoint and mark, since a recovery may have given them up. The given contacts and the noted
+/// members stay as the contacts of a start that is given none. It can be repeated after a crash.
+pub(crate) fn keep_only_contacts(dir: &DataDir) -> Result<(), FileError> {
+    type Given = (Option<CheckpointId>, Option<Mark>, Vec<NamedContact>);
+    let remove = |name| match is_present(&dir.path().join(name))? {
+        true => dir.remove(name),
+        false => Ok(()),
+    };
+    let given = || {
+        let ((.., contacts), world) = dir.load::<(Given, String)>(GIVEN_FILE).ok()??;
+        Some((contacts, world))
+    };
+    // The noted members may all have been given up too.
+    let both = |Note { world, mut contacts, .. }| {
+        let given = given().filter(|it| world.starts_with(&it.1));
+        for contact in given.into_iter().flat_map(|it| it.0) {
+            contacts.extend(contacts.iter().all(|it| it.id() != contact.id()).then_some(contact));
+        }
+        (contacts, world)
+    };
+    match Note::of_any_world(dir.path()).map(both).or_else(given) {
+        Some((contacts, world)) => {
+            let roots: Given = (None, None, contacts);
+            dir.store(GIVEN_FILE, &(roots, (world, Vec::<u8>::new(), false)))?;
+        }
+        None => remove(GIVEN_FILE)?,
+    }
+    remove(FILE)
 }
 
 /// Gives a peer that has lost its log what an earlier run kept, as far as that takes nothing from the roots that its
 /// player has given. Those may be the very ones that `have_served` it before. Returns the checkpoint in any case.
 fn take(options: &mut Options, have_served: bool) -> Option<CheckpointId> {
-    let Note { checkpoint, date, mark, contacts } = Note::read(options)?;
+    let Note { checkpoint, date, mark, contacts, .. } = Note::read(options)?;
     // A new ticket may have an earlier mark, if a recovery has given up the noted one.
     let is_later = have_served && mark.map(|it| it.round) > options.mark.map(|it| it.round);
     if is_later || (options.mark.is_none() && options.trust.is_none()) {
@@ -233,6 +281,37 @@ mod tests {
         options.join.push(contact(2));
         recall(&mut options, &[]);
         assert!(options.join.contains(&contact(1)), "the noted member is not called");
+    }
+
+    #[test]
+    fn only_contacts_that_have_served_before_fall_back_on_the_noted_members() {
+        let folder = Folder::new();
+        let spare = |given| {
+            let mut options = Options::new(folder.1.clone(), folder.0.path());
+            options.join.push(contact(given));
+            recall(&mut options, &[]).spare
+        };
+        assert_eq!(spare(1), []);
+        folder.note(2);
+        assert_eq!([1, 1].map(spare), [[contact(2)], [contact(2)]]);
+        assert_eq!([3, 3].map(spare), [[], []]);
+    }
+
+    #[test]
+    fn a_repair_keeps_the_contacts_and_no_checkpoint_however_often_it_is_repeated() {
+        let folder = Folder::new();
+        folder.start(false, &[], Some(1));
+        folder.note(2);
+        let dir = DataDir::open(folder.0.path()).unwrap();
+        for _ in 0..2 {
+            keep_only_contacts(&dir).unwrap();
+            let mut options = Options::new(folder.1.clone(), folder.0.path());
+            assert_eq!(recall(&mut options, &[]).checkpoint, None);
+            assert_eq!((options.trust, options.join), (None, vec![contact(2), contact(1)]));
+        }
+        let mut options = Options::new(Folder::new().1, folder.0.path());
+        recall(&mut options, &[]);
+        assert_eq!(options.join, [], "they are members of another world");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub(crate) mod amending;
 mod bans;
+mod fallback;
 pub(crate) mod founding;
 pub(crate) mod owner;
 pub(crate) mod roots;

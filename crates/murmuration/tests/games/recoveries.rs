@@ -759,11 +759,16 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
     until(|| cat.status().cause == Cause::GivenUp);
     cat.stop().wait();
     assert!(repair(&folder).unwrap().unwrap().needs_contact);
-    let mut options = Options::new(game.world.clone(), &folder);
-    options.listen = "127.0.0.1:0".parse().unwrap();
-    (options.search_lan, options.no_port_mapping) = (false, true);
-    let outcome = Node::start(options);
-    assert!(matches!(outcome, Err(StartError::NowhereToStart)), "{outcome:?}");
+    // Bob, whom Cat had noted, still has the history that was given up.
+    ann.stop().wait();
+    let bob = game.start("bob", None);
+    assert!(!folder.join("way-back").exists());
+    let cat = game.start("cat", None);
+    cat.set_roots(NewRoots { join: Some(vec![bob.status().contact.into()]), ..Default::default() });
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!((cat.status().position, cat.status().checkpoint), (Position(0), None));
+    [&cat, &bob].into_iter().for_each(|node| node.stop().wait());
+    let ann = game.start("ann", None);
     let cat = game.enter("cat", Some(&ann));
     assert_eq!(
         next(&mut cat.subscribe(Bookmark::new(Position(1), HistoryId(0)))).unwrap(),
@@ -815,6 +820,20 @@ fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoi
     assert!(repair(&folder).unwrap().unwrap().needs_contact);
     verify_log(&folder).unwrap();
     let bob = game.enter("bob", Some(&ann));
+    let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}
+
+#[test]
+fn a_peer_of_whose_log_a_repair_leaves_nothing_joins_through_the_members_that_it_knew() {
+    let (game, stands) = in_time(part_within_a_burst);
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    bob.stop().wait();
+    assert!(repair(&game.dir.path().join("bob")).unwrap().unwrap().needs_contact);
+    let bob = game.enter("bob", None);
     let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }

@@ -1,0 +1,15 @@
+# A repair left a peer with no way in
+
+**Found by** an independent model that tested the operator's tools, on real daemons.
+
+**How it showed.** With 1 MiB of retention, a recovery gave up 250 events of 16 kB. The repair left nothing of the log, and the next start exited with "a new peer needs a way in", although every member ran at its old address.
+
+**Cause.** Since [415](415-a-way-back-into-another-world.md), a repair removed `way-back` and `way-in`, whose checkpoints may have been given up. With the log gone too, the folder named nobody. A daemon that repairs itself passes on the members that it hears, so from reading it was exposed only if it heard none.
+
+**Fix.** A repair forgets the checkpoints and marks, and writes the given contacts and the noted members to `way-in` as bare contacts. The log still has the recoveries, by which the peer refuses a checkpoint that was given up.
+
+**A cure that failed.** To keep only the noted members. On real daemons two repaired peers had noted only each other, and waited with `lone_contact`.
+
+**Limit.** Such a peer is a newcomer with no ticket. If most of those members have gone, it may wait, and its status then asks for a contact. Contacts that the player gives replace them.
+
+**Tests.** `a_peer_of_whose_log_a_repair_leaves_nothing_joins_through_the_members_that_it_knew`. The test of 415 demanded the refusal to start. It now demands that the peer takes nothing from a member that still has the given-up history.
