@@ -31,8 +31,6 @@ class Market : Trading
 
     [Move] public void Fill(Context ctx, int calls) => nextId = Depth(calls);
 
-    [Move] public void Overflow(Context ctx) { throw new StackOverflowException(); }
-
     int Depth(int calls) => calls > 0 ? Depth(calls - 1) + 1 : 0;
 
     [Move]
@@ -58,7 +56,6 @@ static class States
         ASnapshotThatRelease427adc4fWroteLoadsAndHasTheSameBytes();
         Check(new GameScript().Play(Ann, "TellALoop").CheckDeterminism<Market>().Outcomes[0].Ok == false, "a value that contains itself is refused");
         NeitherTheScreenNorAHandlerHarmsASession();
-        ALackOfStackIsNoOutcome();
         known_issue_ARuleNestsAsDeeplyOnOneThreadAsOnAnother();
         Console.WriteLine("States work in C#.");
     }
@@ -185,9 +182,6 @@ static class States
         thread.Join();
         return isTaken;
     }
-
-    // Mono throws this where .NET ends the program.
-    static void ALackOfStackIsNoOutcome() => Fails(() => new GameScript().Play(Ann, "Overflow").CheckDeterminism<Market>(), "ran out of stack");
 
     // Each try is a process, since running out of stack may end it.
     static void known_issue_ARuleNestsAsDeeplyOnOneThreadAsOnAnother()

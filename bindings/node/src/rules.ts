@@ -91,16 +91,6 @@ function requireEnded(result: unknown): void {
   throw new TypeError("a rule runs to its end at once; use `ctx.after` to go on later");
 }
 
-/** Whether the engine threw an error, or its cause, for a full stack. One recursion can take 28 times less once it is optimised. */
-function lackedStack(error: Error): boolean {
-  const chain = new Set([error]);
-  for (const it of chain) {
-    if (/^(RangeError: Maximum call stack size exceeded|InternalError: too much recursion)/.test(`${it.name}: ${it.message}`)) return true;
-    if (it.cause instanceof Error) chain.add(it.cause);
-  }
-  return false;
-}
-
 /** Text with no half of a surrogate pair. */
 const wellFormed = (text: string): string => String(text).replace(/\p{Surrogate}/gu, "\ufffd");
 
@@ -178,10 +168,6 @@ export class Shell {
       [this.states[index], this.#games[index]] = [state, game];
       // A rule may throw a player's value, which `String` need not take.
       const error = thrown instanceof Error ? thrown : new Error(typeof thrown === "string" ? thrown : "it threw no Error");
-      if (lackedStack(error)) {
-        if (index !== 1) warn(`a rule ran out of stack, so the session waits for a snapshot: ${error.stack}`);
-        return JSON.stringify({ out_of_stack: wellFormed(error.message) });
-      }
       if (error instanceof Illegal) return JSON.stringify({ illegal: wellFormed(error.message) });
       if (index !== 1) warn(`a rule failed: ${error.stack}`);
       return JSON.stringify({ failed: wellFormed(error.message) });

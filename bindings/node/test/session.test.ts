@@ -120,20 +120,6 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     for (const game of [ann, bob]) assert.deepEqual(game.state.paid, { [bob.account]: upTo(801) });
   });
 
-  test("a player that lacks the stack for a move gets its outcome from the world's snapshot", async (t) => {
-    const at = folder(t);
-    await using ann = new Session(await host(at("ann")), Bank);
-    const options = { dataDir: at("bob"), listen, ticket: await ann.peer.ticket() };
-    const program = `import { Game, Peer, Session } from "${INDEX}";
-      const game = new Session(await Peer.start(${JSON.stringify(options)}), ${Bank});
-      game.on("news", (it) => it.type === "waiting" && it.value.includes("out of stack") && console.log(game.predicted.other));
-      const { ok } = await game.moves.misbehave("(function fill(left) { return left && fill(left - 1) + 1; })(5000)");
-      process.exit(ok && game.account in game.state.paid && game.account in game.predicted.paid ? 0 : 3);`;
-    const bob = spawn("node", ["--stack-size=150", "--input-type=module", "--eval", program], { timeout: 120_000 });
-    bob.stdout.once("data", () => upTo(1100).forEach((coins) => ann.moves.pay(coins)));
-    assert.deepEqual(await once(bob, "exit"), [0, null]);
-  });
-
   test("a listener that throws stops neither the session nor the other news", async (t) => {
     const options = { dataDir: folder(t)("ann"), listen, host: { roundMs: 20 } };
     const program = `import { Game, Peer, Session } from "${INDEX}";

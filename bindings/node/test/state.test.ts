@@ -247,24 +247,6 @@ test("a game's methods nest as deeply in one program as in another", () => {
   assert.deepEqual([deepest(game, 0), deepest(game, 2000)], [999, 999]);
 });
 
-test("running out of stack is no outcome of a move, in any program", () => {
-  const game = playing("const fill = (left) => left > 0 && !fill(left - 1); this.d.calls = a; fill(a)");
-  const edges = [0, 1000, 2000].map((it) => deepest(game, it));
-  for (const frames of [0, 1000, 2000]) {
-    for (const calls of edges) assert.match(deeper(frames, () => game.play(calls, 0)), /^$|^{"out_of_stack"/);
-  }
-  const before = game.save();
-  assert.match(game.play(1e9, 0), /^{"out_of_stack"/);
-  assert.equal(game.save(), before);
-  assert.match(playing("try { Math.max(...Array(1e6)); } catch (cause) { throw new Illegal('no', { cause }); }").play(0, 0), /^{"out_of_stack"/);
-  assert.match(playing("throw new Illegal(a)").play("Maximum call stack size exceeded", 0), /^{"illegal"/);
-});
-
-test("known_issue: a rule that catches its lack of stack nests as deeply in one program as in another", () => {
-  const game = playing("const fill = (left) => left > 0 && !fill(left - 1); try { fill(a); } catch { throw new Illegal('no'); }");
-  assert.throws(() => assert.equal(new Set([0, 1000, 2000].map((it) => deepest(game, it))).size, 1), assert.AssertionError);
-});
-
 test("known_issue: a function that is no method of the game nests as deeply in one program as in another", () => {
   const game = playing("const fill = (left) => left > 0 && !fill(left - 1); fill(a)");
   assert.throws(() => assert.equal(new Set([0, 1000, 2000].map((it) => deepest(game, it))).size, 1), assert.AssertionError);

@@ -29,10 +29,6 @@ if hasattr(os, "register_at_fork"):  # a child would lack the thread that holds 
     )
 
 
-class OverLimit(RecursionError):
-    """A rule has passed the game's own limit, as it does in every program."""
-
-
 def _depth() -> int:
     """How much of the recursion limit is in use. Python tells that only in this error."""
     try:
@@ -74,7 +70,7 @@ def within_exactly(frames: int, rule: Callable[[], object]) -> None:
         depths[id(frame)] = depth
         # How deep a library goes depends on its caches.
         if depth > frames and not is_library(frame.f_globals.get("__name__")):
-            raise OverLimit(f"a rule nests over {frames} calls, the game's `recursion_limit`")
+            raise RecursionError(f"a rule nests over {frames} calls, the game's `recursion_limit`")
         return debugger and debugger(frame, event, argument)
 
     sys.settrace(on_call)

@@ -16,7 +16,7 @@ from ._bypass import watch_if_bypassed
 from ._cached import kept_fields, noting_reads
 from ._changes import Change, borrow
 from ._containers import LISTS
-from ._interpreter import OverLimit, rules_lock, with_spare_stack, within_about, within_exactly
+from ._interpreter import rules_lock, with_spare_stack, within_about, within_exactly
 from ._names import name_of
 from ._record import Record
 from ._sets import SETS, in_order
@@ -165,11 +165,10 @@ def _words(describe: Callable[[object], str], error: Exception) -> str:
         return type(error).__name__
 
 
-def _lack(error: BaseException | None) -> RecursionError | MemoryError | None:
-    """The lack of stack or of memory that led to an error."""
-    while error is not None and not isinstance(error, RecursionError | MemoryError):
+def _lacked_stack(error: BaseException | None) -> bool:
+    while error is not None and not isinstance(error, RecursionError):
         error = error.__context__
-    return error
+    return error is not None
 
 
 def _new_state(game: Any) -> Any:
@@ -254,6 +253,8 @@ class Shell:
 
         try:
             changes = transact(run, game)
+        except MemoryError:  # other machines may have had room, so this is no refusal
+            raise
         except Exception as error:  # noqa: BLE001
             failure = error
         else:
@@ -264,17 +265,13 @@ class Shell:
             if index == 0 and (ctx._timers or ctx._told):
                 return to_json({"asked": {"timers": ctx._timers, "told": ctx._told}})
             return ""
-        # Other programs may have had room, so only the game's own limit makes a refusal.
-        if isinstance(lack := _lack(failure), MemoryError):
-            raise lack
-        if lack and limit is within_about:
+        if limit is within_about and _lacked_stack(failure):
             return self._run(text, within_exactly)
-        is_local = lack and not isinstance(lack, OverLimit)
-        if isinstance(failure, Illegal) and not is_local:
+        if isinstance(failure, Illegal):
             return to_json({"illegal": with_spare_stack(lambda: _words(str, failure))})
         if index == 0:
             log = logging.getLogger(__package__)
             with_spare_stack(
                 lambda: log.warning("a rule failed: %s", call or rule, exc_info=failure)
             )
-        return to_json({"out_of_stack" if is_local else "failed": _words(ascii, failure)})
+        return to_json({"failed": _words(ascii, failure)})

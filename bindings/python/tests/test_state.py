@@ -446,17 +446,6 @@ def test_a_rule_nests_as_deeply_in_one_program_as_in_another(playing: Any, step:
     assert found == {499 if "any" in step else 998}
 
 
-def test_a_lack_of_stack_that_no_limit_of_the_game_counts_is_no_outcome(playing: Any) -> None:
-    game = playing("it = []\nfor _ in range(a): it = [it]\nself.d[0] = 1\ncopy.deepcopy(it)")
-    assert game.play(20_000).startswith('{"out_of_stack"') and game.state.d == {}
-    assert playing("fill()", "def fill(): fill()").play().startswith('{"failed"')
-
-
-def test_a_lack_of_memory_that_a_rule_turns_into_a_refusal_is_no_outcome(playing: Any) -> None:
-    with pytest.raises(MemoryError):
-        playing("try: [0] * a\nexcept Exception: raise Illegal").play(2**60)
-
-
 def test_an_error_that_has_no_text_is_a_refusal_too(playing: Any) -> None:
     for body in ("self.d[10**a]", "raise Illegal(10**a)"):
         assert not is_taken(playing(body).play(5000))

@@ -115,13 +115,7 @@ impl Engine {
     ) -> Result<bool, GameError> {
         for _ in 0..steps {
             match self.ended.clone().map_or_else(|| self.step(client, now, host), Err) {
-                Ok(true) => self.settle(),
-                Err(error @ GameError::OutOfStack(_)) => self.go_back(
-                    (client, now),
-                    Wait::Gap,
-                    error.to_string(),
-                    self.player.position() + 1,
-                ),
+                Ok(true) => self.player.settle(),
                 Ok(false) => return self.catch_breath(client, now).map(|()| false),
                 Err(error) if self.player.replica.news.is_empty() => {
                     return Err(self.ended.insert(error).clone());
@@ -130,13 +124,6 @@ impl Engine {
             }
         }
         Ok(true)
-    }
-
-    /// A state that is being left may have a turn whose outcome is not known.
-    pub fn settle(&mut self) {
-        if self.is_loaded {
-            self.player.settle();
-        }
     }
 
     /// Fires one timer, or else takes one thing from the stream. Returns false if there was nothing.

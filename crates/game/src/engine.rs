@@ -529,9 +529,6 @@ impl Engine {
                 self.wait(Wait::Recovery, GOING_BACK.into());
                 self.restore(Delay::new(restore::ASK_AGAIN).then(|()| restore::newest(node)));
             }
-            GameError::OutOfStack(_) => {
-                _ = self.fetch(Wait::Gap, error.to_string(), self.position() + 1);
-            }
             error => (self.ended, self.sender) = (Some(error), None),
         }
     }

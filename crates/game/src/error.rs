@@ -37,11 +37,6 @@ pub enum GameError {
     /// The game could not start, save, load or migrate its state.
     #[error("the game {0}")]
     Broken(String),
-    /// A rule ran out of this program's stack, so its outcome is not known here. A session waits for a snapshot instead.
-    #[error(
-        "a rule ran out of stack, which it may not in another program; bound its recursion: {0}"
-    )]
-    OutOfStack(String),
     /// An argument cannot be used.
     #[error("{0}")]
     BadRequest(String),
@@ -89,7 +84,7 @@ impl Coded for GameError {
         match self {
             Self::Stopped(stopped) => stopped.code(),
             Self::NeedsUpdate { .. } | Self::NeedsOlderRules(_) => ErrorCode::OtherRules,
-            Self::Broken(_) | Self::OutOfStack(_) | Self::BadRequest(_) => ErrorCode::BadRequest,
+            Self::Broken(_) | Self::BadRequest(_) => ErrorCode::BadRequest,
             Self::Client(_) => ErrorCode::Stopped,
             Self::TooLarge => ErrorCode::TooLarge,
             Self::OutboxFull => ErrorCode::Busy,

@@ -278,7 +278,6 @@ namespace Murmuration.Games
                 Exception error = thrown.GetBaseException();
                 if (error is IllegalException) return Json.Write(new { illegal = WellFormed(error.Message) });
                 if (index == 0) Mistakes.Enqueue(error);
-                if (error is StackOverflowException || error is InsufficientExecutionStackException) return Json.Write(new { out_of_stack = WellFormed(error.Message) });
                 return Json.Write(new { failed = WellFormed(error.Message) });
             }
             finally { Changes = null; }

@@ -42,23 +42,3 @@ fn a_page_of_one_topic_that_has_drifted_is_told() {
     let page = town.join_for_ore(Start::Snapshot(Position(0)));
     drift(town, page, r#"[1, 1, "ore", ["ore"]]"#);
 }
-
-#[test]
-fn a_page_that_lacks_the_stack_for_its_move_gives_it_no_outcome_and_waits() {
-    let mut town = Town::of(2);
-    let page = town.join(town.config(Start::Snapshot(Position(0))));
-    town.players[page].reads = false;
-    let client = &town.players[page].client;
-    let mut game = ClientSession::open(client, &identity(50), "[1, 1]", None, [0; 32]).unwrap();
-    let mut shell = |order: &str| {
-        Ok(if order.contains(r#""move""#) { r#"{"out_of_stack":""}"# } else { "" }.into())
-    };
-    let mut news = String::new();
-    for request in [r#""update""#, r#"{"play":["fill"]}"#].into_iter().chain([r#""update""#; 6]) {
-        town.chatter(2.0, 0);
-        let client = &mut town.players[page].client;
-        news += &game.call(client, town.now, request, &mut shell).unwrap();
-        game.send(client, town.now);
-    }
-    assert!(news.contains("ran out of stack") && !news.contains(r#""settled""#), "{news}");
-}

@@ -68,9 +68,10 @@ impl ClientSession {
 
     /// Adopts the moves in an outbox that another session has written to the same storage.
     pub fn merge_outbox(&mut self, bytes: &[u8]) {
+        let player = &mut self.engine.player;
         if let Ok((other, _)) = Outbox::read(Some(bytes), 0) {
-            self.engine.player.outbox.merge(other);
-            self.engine.settle();
+            player.outbox.merge(other);
+            player.settle();
         }
     }
 

@@ -47,15 +47,10 @@ pub(super) struct Remote<'a, 'b> {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Ran {
-    Asked {
-        timers: Vec<(Wish, Box<RawValue>)>,
-        told: Vec<Box<RawValue>>,
-    },
+    Asked { timers: Vec<(Wish, Box<RawValue>)>, told: Vec<Box<RawValue>> },
     Illegal(String),
     Malformed,
     Failed(String),
-    /// It was undone, but that is no outcome, since another program may have had room.
-    OutOfStack(String),
 }
 
 #[derive(Serialize)]
@@ -115,20 +110,6 @@ impl<'a, 'b> Remote<'a, 'b> {
         self.order("load its state", &format!(r#"["load",{copy},{version},{state}]"#)).map(drop)
     }
 
-    /// Runs the rules that the second state lacks. It returns false if that must be loaded anew.
-    fn catch_up(&mut self) -> Result<bool, GameError> {
-        let Some(lag) = self.second.take() else { return Ok(false) };
-        self.order("go on", r#"["undo"]"#)?;
-        for end in lag {
-            let answer = self.order("go on", &[r#"["run",1,"#, &end].concat())?;
-            if !answer.is_empty() && matches!(serde_json::from_str(&answer), Ok(Ran::OutOfStack(_)))
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     fn run_rule(
         &mut self,
         start: &str,
@@ -149,7 +130,6 @@ impl<'a, 'b> Remote<'a, 'b> {
             Ran::Illegal(reason) => Some(Refusal::Illegal(reason)),
             Ran::Malformed => Some(Refusal::Malformed),
             Ran::Failed(words) => Some(Refusal::Failed(words)),
-            Ran::OutOfStack(words) => return Err(GameError::OutOfStack(words)),
         })
     }
 }
@@ -184,9 +164,17 @@ impl Host for Remote<'_, '_> {
     }
 
     fn rebase(&mut self, version: u32) -> Result<(), GameError> {
-        if !self.catch_up()? {
-            let saved = self.save()?;
-            self.load_copy(1, version, Some(&saved))?;
+        match self.second.take() {
+            Some(lag) => {
+                self.order("go on", r#"["undo"]"#)?;
+                for end in lag {
+                    self.order("go on", &[r#"["run",1,"#, &end].concat())?;
+                }
+            }
+            None => {
+                let saved = self.save()?;
+                self.load_copy(1, version, Some(&saved))?;
+            }
         }
         *self.second = Some(Vec::new());
         Ok(())
@@ -194,10 +182,7 @@ impl Host for Remote<'_, '_> {
 
     fn guess(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError> {
         let Some(end) = describe(at, call) else { return Ok(Some(Refusal::Malformed)) };
-        match self.run_rule(r#"["guess",1,"#, &end, at) {
-            Err(GameError::OutOfStack(words)) => Ok(Some(Refusal::Failed(words))),
-            ran => ran,
-        }
+        self.run_rule(r#"["guess",1,"#, &end, at)
     }
 
     fn follows_cheaply(&self) -> bool {
