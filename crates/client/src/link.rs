@@ -93,7 +93,7 @@ impl FromStr for Link {
     fn from_str(text: &str) -> Result<Self, LinkError> {
         let link = match from_text(PREFIX, text) {
             Err(TicketError::OtherFormat) => {
-                let Layout { world, invite, checkpoint, founding, mark, gateways, .. } =
+                let Layout { world, invite, checkpoint, founding, mark, gateways, history, .. } =
                     text.parse()?;
                 let founding = founding.ok_or(LinkError::NoGateway)?;
                 Self {
@@ -103,7 +103,7 @@ impl FromStr for Link {
                     checkpoint,
                     mark,
                     gateways,
-                    history: None,
+                    history,
                 }
             }
             bytes => {
@@ -142,6 +142,7 @@ mod tests {
             gateways,
             has_owners_list: false,
             list_revision: 0,
+            history: Some(HistoryId(7)),
         }
         .to_string()
     }
@@ -149,6 +150,7 @@ mod tests {
     #[test]
     fn a_link_is_read_from_a_ticket_a_url_or_a_chat_and_never_from_a_part() {
         let link: Link = ticket(vec!["a.example:1".parse().unwrap()]).parse().unwrap();
+        assert_eq!(link.history, Some(HistoryId(7)));
         let text = link.to_string();
         let (head, tail) = text.split_at(70);
         for pasted in [

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC as BASE32;
 use murmuration_chain::types::codec::pack;
-use murmuration_chain::types::{CheckpointId, Contact, Date, Founding, Mark, World};
+use murmuration_chain::types::{CheckpointId, Contact, Date, Founding, HistoryId, Mark, World};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
@@ -53,14 +53,18 @@ pub struct Layout {
     /// The last revision of the settings that the list is known to be no older than.
     #[serde(skip)]
     pub list_revision: u32,
+    /// That of the mark.
+    #[serde(skip)]
+    pub history: Option<HistoryId>,
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = pack(&(self, self.mark, self.issued, &self.gateways));
-        if self.has_owners_list || self.list_revision > 0 {
+        if self.has_owners_list || self.list_revision > 0 || self.history.is_some() {
             bytes.extend(pack(&(self.has_owners_list, self.list_revision)));
         }
+        bytes.extend(self.history.iter().flat_map(pack));
         f.write_str(&to_text(PREFIX, bytes))
     }
 }
@@ -75,8 +79,10 @@ impl FromStr for Layout {
         let (mark, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (issued, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (gateways, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let (has_owners_list, list_revision) = postcard::from_bytes(rest).unwrap_or_default();
-        Ok(Self { mark, issued, gateways, has_owners_list, list_revision, ..layout })
+        let ((has_owners_list, list_revision), rest) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        let history = postcard::from_bytes(rest).ok();
+        Ok(Self { mark, issued, gateways, has_owners_list, list_revision, history, ..layout })
     }
 }
 

@@ -1,8 +1,9 @@
 //! Compares a client's game of one topic with the world's sealed snapshots.
 //!
 //! Such a client learns where a snapshot fell only once it has played on. So a second copy of the game stays behind.
-//! When a sealed section comes, that copy plays up to it and must equal it. It then plays up to the present, and must
-//! equal the player's own. The first comparison finds other rules, and the second a state that no rule has made.
+//! When a sealed section comes, that copy plays up to it and must equal it. It then plays on, and must equal what the
+//! player's own was when the section came. The first comparison finds other rules, and the second a state that no rule
+//! has made. The player's game goes on meanwhile.
 
 use std::collections::VecDeque;
 
@@ -27,13 +28,15 @@ pub(crate) struct Audit {
     bytes: usize,
     /// The copy can still stop at any position past this.
     after: Position,
-    goal: Option<Goal>,
+    goals: VecDeque<Goal>,
 }
 
+/// The record and the state that the copy must have after a position, and the timers up to a time.
 struct Goal {
     snapshot: Position,
-    /// The time of the sealed section's last rule, and its record and state, until the copy has been there.
-    sealed: Option<(u64, Vec<u8>)>,
+    through: Position,
+    time_ms: u64,
+    contents: Vec<u8>,
 }
 
 pub(crate) enum Step {
@@ -55,8 +58,14 @@ impl Audit {
         load: impl FnOnce(&mut Replica, &mut dyn Host) -> Result<(), GameError>,
     ) -> Result<Self, GameError> {
         let copy = Replica { topic: own.topic.clone(), ..Replica::new(own.world.clone()) };
-        let mut audit =
-            Self { copy, place, events: VecDeque::new(), bytes: 0, after: own.passed, goal: None };
+        let mut audit = Self {
+            copy,
+            place,
+            events: VecDeque::new(),
+            bytes: 0,
+            after: own.passed,
+            goals: VecDeque::new(),
+        };
         audit.with_copy(host, load).map(|()| audit)
     }
 
@@ -74,26 +83,35 @@ impl Audit {
         self.events.push_back((time_ms, event.clone()));
     }
 
-    /// Begins a comparison, if the client has a snapshot for one. The game must have read all that the client has,
-    /// and must read no more until a step is idle.
-    pub fn begin(&mut self, client: &mut Client) -> bool {
+    /// Begins a comparison, if the client has a snapshot for one. The game must have read all that the client has.
+    pub fn begin(
+        &mut self,
+        client: &mut Client,
+        own: &Replica,
+        host: &mut dyn Host,
+    ) -> Result<(), GameError> {
+        if !self.goals.is_empty() {
+            return Ok(());
+        }
         let Some(SealedSections { position, bytes, reached }) = client.sealed_sections(self.after)
         else {
-            return false;
+            return Ok(());
         };
         let section = Sections::split(&bytes).topics.into_values().next().unwrap_or_default();
         let contents = split_section(&section).map_or(&[][..], |it| it.1);
         let time_ms = Record::restore(contents).map_or(0, |it| it.0.time_ms);
-        self.goal = Some(Goal { snapshot: position, sealed: Some((time_ms, contents.into())) });
-        self.after = reached;
-        true
+        let goal =
+            |through, time_ms, contents| Goal { snapshot: position, through, time_ms, contents };
+        let present = goal(own.passed, own.record.time_ms, own.contents(host)?);
+        (self.goals, self.after) =
+            ([goal(position, time_ms, contents.into()), present].into(), reached);
+        Ok(())
     }
 
     /// Runs one rule, or makes one comparison.
-    pub fn step(&mut self, own: &Replica, host: &mut dyn Host) -> Result<Step, GameError> {
-        let (through, end_ms) = match (&self.goal, self.events.front()) {
-            (Some(Goal { snapshot, sealed: Some((time_ms, _)) }), _) => (*snapshot, *time_ms),
-            (Some(_), _) => (own.passed, own.record.time_ms),
+    pub fn step(&mut self, host: &mut dyn Host) -> Result<Step, GameError> {
+        let (through, end_ms) = match (self.goals.front(), self.events.front()) {
+            (Some(goal), _) => (goal.through, goal.time_ms),
             (None, Some((time_ms, oldest))) if self.bytes > MOST_BYTES => {
                 self.after = oldest.position;
                 (oldest.position, *time_ms)
@@ -108,12 +126,10 @@ impl Audit {
         {
             self.bytes -= size(&event);
             self.with_copy(host, |it, host| it.event(host, time_ms, &event))?;
-        } else if let Some(Goal { snapshot, sealed }) = self.goal.take() {
-            self.goal = sealed.is_some().then_some(Goal { snapshot, sealed: None });
-            let expected = sealed.map_or_else(|| own.contents(host), |it| Ok(it.1))?;
-            if self.with_copy(host, |it, host| it.contents(host))? != expected {
-                return Ok(Step::Differs(snapshot));
-            }
+        } else if let Some(goal) = self.goals.pop_front()
+            && self.with_copy(host, |it, host| it.contents(host))? != goal.contents
+        {
+            return Ok(Step::Differs(goal.snapshot));
         }
         Ok(Step::Worked)
     }

@@ -19,6 +19,8 @@ use crate::{GameError, News, Wait};
 
 /// The pause after a call that failed. The client has tried for a while already.
 const RETRY: Duration = Duration::from_secs(1);
+/// An audit takes one step for each of the game's own, and gains by so many in each update.
+const AUDITS_GAIN: usize = 8;
 
 pub(crate) struct Engine {
     pub player: Player,
@@ -113,8 +115,11 @@ impl Engine {
         host: &mut dyn Host,
         steps: usize,
     ) -> Result<bool, GameError> {
-        for _ in 0..steps {
-            match self.ended.clone().map_or_else(|| self.step(client, now, host), Err) {
+        for step in 0..steps {
+            let audits = if step == 0 { AUDITS_GAIN } else { 1 };
+            let outcome =
+                self.ended.clone().map_or_else(|| self.audit((client, now), host, audits), Err);
+            match outcome.and_then(|()| self.step(client, now, host)) {
                 Ok(true) => self.player.settle(),
                 Ok(false) => return self.catch_breath(client, now).map(|()| false),
                 Err(error) if self.player.replica.news.is_empty() => {
@@ -126,6 +131,22 @@ impl Engine {
         Ok(true)
     }
 
+    fn audit(
+        &mut self,
+        (client, now): (&mut Client, Time),
+        host: &mut dyn Host,
+        steps: usize,
+    ) -> Result<(), GameError> {
+        for _ in 0..steps {
+            match self.audit.as_mut().map_or(Ok(Step::Idle), |it| it.step(host))? {
+                Step::Idle => break,
+                Step::Worked => {}
+                Step::Differs(position) => self.mend((client, now), position),
+            }
+        }
+        Ok(())
+    }
+
     /// Fires one timer, or else takes one thing from the stream. Returns false if there was nothing.
     fn step(
         &mut self,
@@ -133,17 +154,15 @@ impl Engine {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<bool, GameError> {
-        match self
-            .audit
-            .as_mut()
-            .map_or(Ok(Step::Idle), |it| it.step(&self.player.replica, host))?
-        {
-            Step::Idle => {}
-            Step::Worked => return Ok(true),
-            Step::Differs(position) => self.mend((client, now), position),
-        }
         let item = match self.held.take().map(Reading::Item).or_else(|| client.read(now)) {
-            None => return Ok(self.audit.as_mut().is_some_and(|it| it.begin(client))),
+            None => {
+                let own = &self.player.replica;
+                return self
+                    .audit
+                    .iter_mut()
+                    .try_for_each(|it| it.begin(client, own, host))
+                    .map(|()| false);
+            }
             Some(Reading::Item(Item {
                 delivery: Delivery::Gap(Gap::Lost { through, .. }),
                 ..

@@ -99,7 +99,7 @@ impl Client {
         let mut cursor = Cursor::new(link.world.round_ms, topics.clone());
         cursor.resume_after(start.place());
         let trust = Trust::new(&link, shared.scheme);
-        let hands = Hands { trust, cursor, inbox: Inbox::default(), outbox };
+        let hands = Hands { now, trust, cursor, inbox: Inbox::default(), outbox };
         let reader = reader::new(topics.clone(), start, &shared);
         let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
         Self {
@@ -349,7 +349,7 @@ impl Client {
         if now.since(self.now) > 3 * TICK {
             self.connections.forgive(now);
         }
-        (self.now, self.wake_at) = (now, now);
+        (self.now, self.hands.now, self.wake_at) = (now, now, now);
     }
 
     fn deal_with(&mut self, at_hand: Option<ConnectionId>, outcome: Result<(), Trouble>) {

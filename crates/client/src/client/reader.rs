@@ -3,7 +3,7 @@
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::topics::Topics;
-use murmuration_chain::types::{Malformed, Position};
+use murmuration_chain::types::{Malformed, Position, Time};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
@@ -18,6 +18,7 @@ use crate::wire::{Reply, Standing};
 
 /// The parts that a reader is lent.
 pub(super) struct Hands {
+    pub now: Time,
     pub trust: Trust,
     pub cursor: Cursor,
     pub inbox: Inbox,

@@ -67,7 +67,11 @@ impl Client {
             || trust.is_link_unknown()
             || (self.topics.is_some() && trust.trustees.is_none());
         let (since, first, last) = self.unknown_since.get_or_insert((self.now, claim, claim));
-        if is_behind {
+        // A gateway that is behind and keeps the clock's pace is neither cut off nor catching up.
+        let sealed_s = self.link.world.round().as_secs_f64() * claim.since(*first) as f64;
+        let lead_s = sealed_s - self.now.since(*since).as_secs_f64();
+        let keeps_pace = lead_s.abs() < TIME_TO_HEAR.as_secs_f64() / 2.0;
+        if is_behind && !(keeps_pace && trust.is_link_unknown()) {
             (*since, *first) = (self.now, claim);
         }
         // A gateway that stands still may only be cut off.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::topics::{Head, Sections, Topics, select_sections};
-use murmuration_chain::types::{Malformed, Offer, Position};
+use murmuration_chain::types::{Malformed, Offer, Position, Time};
 
 use super::Fault;
 use super::download::Download;
-use crate::wire::Object;
+use crate::wire::{MAX_FETCHES, Object};
 
 /// After a fetch it rests for this long, and for as long as the bytes would take at the rate below.
 const REST: Duration = Duration::from_secs(2);
@@ -19,6 +19,10 @@ const BYTES_PER_S: u64 = 1250;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Such a gateway has an older snapshot than the newest. These are a minute's worth, at the most.
 const OFFERS_KEPT: usize = 600;
+/// The stream waits behind each batch of parts. One that takes less than this is followed by one of twice the size.
+const BRIEF: Duration = Duration::from_millis(500);
+/// After a slower one, the stream has the line to itself for so many times as long, up to a limit.
+const PAUSE: (u32, Duration) = (2, Duration::from_secs(20));
 
 /// The fetch of some topics' sections of one snapshot.
 pub(super) struct SectionFetch {
@@ -60,7 +64,16 @@ pub struct SealedSections {
     pub reached: Position,
 }
 
-/// It fetches one sealed snapshot after another, and never holds up the stream. All times are the world's.
+/// The parts that are asked for at once.
+#[derive(Default)]
+struct Batch {
+    parts: Vec<Object>,
+    asked_at: Option<Time>,
+    next_size: usize,
+    next_at: Option<Time>,
+}
+
+/// It fetches one sealed snapshot after another, in batches that suit its line. Its durations are the world's times.
 #[derive(Default)]
 pub(super) struct Sampler {
     /// The game wants a snapshot past this position.
@@ -70,6 +83,7 @@ pub(super) struct Sampler {
     /// What signed heads have named, oldest first.
     offers: VecDeque<Offer>,
     fetch: Option<SectionFetch>,
+    batch: Batch,
     fetched: Option<(Position, Bytes)>,
     rests_until: Duration,
     /// Since when its gateway has given it nothing of a snapshot that is due.
@@ -108,8 +122,30 @@ impl Sampler {
         self.waits_since.take_if(|it| now > *it + PATIENCE).map_or(Ok(()), |_| Err(Fault::Lacks))
     }
 
+    /// Starts the next batch, once the last has come and the stream has had its turn.
+    pub fn pace(&mut self, now: Time) {
+        if !self.needs().is_empty() {
+            return;
+        }
+        let Batch { parts, asked_at, next_size, next_at } = &mut self.batch;
+        let size = std::mem::take(parts).len();
+        match asked_at.take().map(|it| now.since(it)) {
+            Some(took) if took < BRIEF => *next_size = 2 * size,
+            Some(took) => {
+                (*next_size, *next_at) = (size / 2, Some(now + (took * PAUSE.0).min(PAUSE.1)))
+            }
+            None => {}
+        }
+        if let Some(fetch) = self.fetch.as_ref().filter(|_| *next_at <= Some(now)) {
+            parts.extend(fetch.needs().into_iter().take((*next_size).clamp(1, MAX_FETCHES)));
+            // An outline is too small to tell how fast the line is.
+            *asked_at = (fetch.missing != [0]).then_some(now);
+        }
+    }
+
     pub fn needs(&self) -> Vec<Object> {
-        self.fetch.as_ref().map(SectionFetch::needs).unwrap_or_default()
+        let missing = self.fetch.iter().flat_map(SectionFetch::needs);
+        missing.filter(|it| self.batch.parts.contains(it)).collect()
     }
 
     /// Takes the answer for a part of a snapshot. Returns whether that was needed.

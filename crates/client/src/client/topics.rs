@@ -114,8 +114,13 @@ impl SomeTopics {
         Ok(())
     }
 
-    fn start_at(&mut self, hands: &mut Hands, position: Position) -> Bookmark {
-        let place = hands.trust.place(position, None);
+    fn start_at(
+        &mut self,
+        hands: &mut Hands,
+        position: Position,
+        checksum: Option<u32>,
+    ) -> Bookmark {
+        let place = hands.trust.place(position, checksum);
         hands.cursor.reset(place);
         self.start = Start::After(place);
         self.enter(Stage::Choosing);
@@ -127,10 +132,14 @@ impl SomeTopics {
             (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
                 self.enter(Stage::FetchingSnapshot(SectionFetch::new(offer)));
             }
-            (Start::Snapshot(Position(0)), _) => _ = self.start_at(hands, Position(0)),
+            (Start::Snapshot(Position(0)), _) => _ = self.start_at(hands, Position(0), None),
             (Start::Snapshot(_), _) => {}
             _ => {
-                self.start_at(hands, head.end.position);
+                // No topic has an event after the tip, and a head has no later event's checksum.
+                let RoundEnd { position, checksum, .. } = head.tip.end;
+                let checksum = (position > Position(0)).then(|| checksum_of_prefix(checksum));
+                self.start_at(hands, position, checksum);
+                self.quiet_through = head.end.position;
                 self.follow(hands, head.tip, head.end.round)?;
             }
         }
@@ -263,6 +272,7 @@ impl Reader for SomeTopics {
     ) -> Result<(), Trouble> {
         let trust = &hands.trust;
         if !matches!(self.stage, Stage::Choosing) {
+            self.sampler.pace(hands.now);
             return Ok(self.sampler.choose(hands.cursor.time, standing.snapshot)?);
         } else if trust.pin.round() < std::mem::take(&mut self.sought)
             || trust.trustees.as_ref().is_none_or(|it| it.history < trust.histories.latest())
@@ -343,7 +353,7 @@ impl Reader for SomeTopics {
             ) if its == fetch.offer => {
                 let (is_new, sections) = fetch.take(&self.topics, (part, bytes))?;
                 if let Some(bytes) = sections {
-                    let place = self.start_at(hands, its.position);
+                    let place = self.start_at(hands, its.position, None);
                     hands.inbox.push(Reading::Snapshot { place, bytes, before: Vec::new() });
                 }
                 return Ok(is_new);

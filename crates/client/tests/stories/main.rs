@@ -9,6 +9,7 @@ mod publishing;
 mod reading;
 mod recoveries;
 mod retries;
+mod returns;
 mod runs;
 mod slow_lines;
 mod topics;

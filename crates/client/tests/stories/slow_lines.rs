@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::topics::Sections;
 use murmuration_chain::types::*;
 use murmuration_client::Start;
 
-use crate::town::Town;
+use crate::town::{Town, ore};
 
 /// 400 kbit/s.
 const TIME_PER_KB: Option<Duration> = Some(Duration::from_millis(20));
@@ -48,5 +49,28 @@ fn a_client_gets_past_a_burst_that_takes_its_line_longer_than_its_patience() {
         town.run(1.2 * events as f64);
         let player = &town.players[player];
         assert_eq!((player.events().len(), player.client.status().phase), (events, Phase::Live));
+    }
+}
+
+#[test]
+fn the_fetch_of_a_large_section_leaves_room_for_the_stream() {
+    for gateways in [1, 2] {
+        let mut town = Town::of(gateways);
+        town.time_per_kb = TIME_PER_KB;
+        town.join_for_ore(Start::Recent);
+        town.chatter(6.0, 10);
+        let topics = [(ore().unwrap(), Bytes::from(vec![1; 500_000]))].into();
+        let bytes = Sections { topics, rest: Bytes::new() }.join();
+        let snapshot = Snapshot { position: Position(20), bytes };
+        for house in &mut town.houses {
+            house.peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+            house.snapshot = Some(snapshot.clone());
+        }
+        assert!(town.players[0].client.sealed_sections(Position(0)).is_none());
+        town.chatter(70.0, 10);
+        let player = &mut town.players[0];
+        let wait = player.items.windows(2).map(|it| it[1].0.since(it[0].0)).max().unwrap();
+        assert!(wait < Duration::from_secs(2), "the stream stands still for {wait:?}");
+        assert_eq!(player.client.sealed_sections(Position(0)).unwrap().bytes, snapshot.bytes);
     }
 }

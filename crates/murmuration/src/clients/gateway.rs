@@ -118,8 +118,7 @@ impl Handle {
 impl Node {
     /// A link by which clients can join, unless this peer knows of no gateway or has yet to join.
     pub fn link(&self) -> Option<Link> {
-        let link = self.ticket().to_string().parse().ok()?;
-        Some(Link { history: Some(self.status().history), ..link })
+        self.ticket().to_string().parse().ok()
     }
 
     /// Where clients reach this peer, if it is a [gateway](Options::gateway).

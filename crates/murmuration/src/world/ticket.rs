@@ -15,9 +15,9 @@ use crate::node::State;
 use crate::world::owner::today;
 use crate::world::settings::check_same;
 use crate::{
-    Address, CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots,
-    Node, Options, OwnerKey, PeerId, Phase, StartError, TicketError, World, WorldFile, lock,
-    peer_id,
+    Address, CheckpointId, Contact, FileError, HistoryId, MAX_CERTIFICATE_LIFE, Mark, NamedContact,
+    NewRoots, Node, Options, OwnerKey, PeerId, Phase, StartError, TicketError, World, WorldFile,
+    lock, peer_id,
 };
 
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
@@ -46,6 +46,8 @@ pub struct Ticket {
     pub contacts: Vec<NamedContact>,
     /// The name of the trustees who sat then. From there any peer can prove the way to the present.
     pub mark: Option<Mark>,
+    /// The history of those trustees. By this a client tells the owner's recovery from a fork.
+    pub history: Option<HistoryId>,
     /// When it was made. After 30 days, one contact's proof is no longer enough, unless that is the issuer.
     pub issued: Option<Date>,
     /// Where a client can join. A member needs none of these.
@@ -70,6 +72,7 @@ impl fmt::Display for Ticket {
             contacts: parts(&self.contacts),
             founding: self.world.founding,
             mark: self.mark,
+            history: self.history,
             issued: self.issued,
             gateways: self.gateways.clone(),
             has_owners_list: self.world.has_owners_list,
@@ -91,7 +94,7 @@ impl FromStr for Ticket {
 impl Ticket {
     fn of(layout: Layout) -> Option<Self> {
         let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding, .. } = layout;
-        let Layout { mark, issued, gateways, .. } = layout;
+        let Layout { mark, history, issued, gateways, .. } = layout;
         let named = |list: Vec<_>| {
             let all = list.into_iter().map(|(contact, name)| NamedContact { contact, name });
             // A name gets the checks of one that is typed.
@@ -103,7 +106,15 @@ impl Ticket {
         file.list_revision = layout.list_revision;
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
-        Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued, gateways })
+        Some(Self {
+            world,
+            checkpoint,
+            contacts: named(contacts)?,
+            mark,
+            history,
+            issued,
+            gateways,
+        })
     }
 
     /// Whether the owner has sealed the lasting contacts in `file` since this ticket got its own.
@@ -178,8 +189,18 @@ impl Node {
         {
             contacts.extend(contacts.iter().all(|it| it.id() != contact.id()).then_some(contact));
         }
-        let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
-        Ticket { world, checkpoint, contacts, mark, issued, gateways: self.gateways() }
+        let (gateways, issued) = (self.gateways(), Some(today()));
+        let peer = lock(&self.state.peer);
+        let (mark, history) = (peer.present_mark(), peer.status(self.state.now()).history);
+        Ticket {
+            world,
+            checkpoint,
+            contacts,
+            mark,
+            history: mark.map(|_| history),
+            issued,
+            gateways,
+        }
     }
 }
 
@@ -310,6 +331,7 @@ mod tests {
             checkpoint: Some(CheckpointId::default()),
             contacts,
             mark,
+            history: None,
             issued: Some(Date(7)),
             gateways: Vec::new(),
         }
