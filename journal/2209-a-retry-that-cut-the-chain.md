@@ -17,3 +17,5 @@
 **A second tab** that used the same key at the same moment could still cut the chain. Ledger version 2 also remembers a keyed event under an *alias*, which is a hash of its key and its forerunner's name. The next event follows that, so another tab's copy does not let it in. The signed terms keep their form.
 The first try forgot the aliases of the same round, and a burst then went at about two events a round. A client cannot see which copy was delivered, so a call behind another tab's copy may wait 3 s before it is signed anew. Each alias takes about 22 bytes of the ledger for 64 rounds.
 The test is `no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time`.
+
+Ledger version 1 cannot change, and keeps the fault: `known_issue_in_ledger_version_1_a_second_tab_lets_a_call_overtake_another`.

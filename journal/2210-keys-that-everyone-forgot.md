@@ -16,3 +16,5 @@
 Instead, ledger version 2 keeps six bytes of each key whose receipt it drops, for the rest of the ten minutes. An event with such a key is void, and its call ends as unknown. If 2²¹ are kept, no keyed event counts until some expire.
 That costs nothing below 109 keyed events a second, about 7 MB of each checkpoint at 2,000, and 12 MiB at most. These sizes are computed.
 The test is `a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_many_keys`.
+
+Ledger version 1 cannot change, and keeps the fault: `known_issue_in_ledger_version_1_a_retry_from_another_visit_makes_a_second_event`.

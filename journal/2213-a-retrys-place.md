@@ -15,3 +15,5 @@ One checksum for each key would have changed the log's format too. One for each 
 The tests are `a_retry_at_a_later_visit_gets_the_first_place` and `the_retry_of_an_event_that_the_log_lacks_gets_the_first_place`.
 
 **Still open.** A member honours its last 1,024 keys for longer than it must. If its log has dropped such an event too, the place has no checksum: `known_issue_a_key_outlasts_the_checksum_of_its_receipt`.
+
+Ledger version 1 keeps no checksums: `known_issue_in_ledger_version_1_a_retry_at_a_later_visit_gets_another_place`.

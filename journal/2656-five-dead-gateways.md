@@ -13,3 +13,5 @@
 **The cost.** If three or more gateways have died, and the last of them stays away, a page tries one of the others only every two minutes. Chromium allows about a dozen prompt tries in five minutes, so some gateway has to wait.
 
 **The test** is "five dead gateways cost a page few more failed handshakes than one does", in `bindings/browser/test/visits.test.js`.
+
+The cost has an expected failure, in `bindings/browser/test/redials.test.js`.

@@ -180,7 +180,16 @@ fn an_event_whose_key_the_world_has_forgotten_answers_no_new_call() {
 
 #[test]
 fn a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_many_keys() {
-    let mut town = Town::of(1);
+    retry_after_many_keys(Town::of(1));
+}
+
+#[test]
+#[should_panic(expected = "a retry within ten minutes made 2 events")]
+fn known_issue_in_ledger_version_1_a_retry_from_another_visit_makes_a_second_event() {
+    retry_after_many_keys(Town::in_version_1());
+}
+
+fn retry_after_many_keys(mut town: Town) {
     let post = |text: &'static str| Post { topic: None, payload: text.into() };
     let visit = |town: &mut Town| {
         let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
@@ -207,7 +216,16 @@ fn a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_man
 
 #[test]
 fn no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time() {
-    let mut town = Town::of(1);
+    share_a_key_between_tabs(Town::of(1));
+}
+
+#[test]
+#[should_panic(expected = "the last call has overtaken the first")]
+fn known_issue_in_ledger_version_1_a_second_tab_lets_a_call_overtake_another() {
+    share_a_key_between_tabs(Town::in_version_1());
+}
+
+fn share_a_key_between_tabs(mut town: Town) {
     let config = town.config(Start::Recent);
     let tabs = [town.join(config.clone()), town.join(config)];
     town.run(12.0);
@@ -227,7 +245,16 @@ fn no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_sa
 
 #[test]
 fn a_retry_at_a_later_visit_gets_the_first_place() {
-    let mut town = Town::of(1);
+    retry_at_a_later_visit(Town::of(1));
+}
+
+#[test]
+#[should_panic(expected = "the retry has another place")]
+fn known_issue_in_ledger_version_1_a_retry_at_a_later_visit_gets_another_place() {
+    retry_at_a_later_visit(Town::in_version_1());
+}
+
+fn retry_at_a_later_visit(mut town: Town) {
     let places = [(); 2].map(|()| {
         let player = town.join(Config { identity: identity(7), ..town.config(Start::Recent) });
         let client = &mut town.players[player].client;

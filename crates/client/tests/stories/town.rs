@@ -11,6 +11,7 @@ use murmuration_chain::change::{Line, Recovery};
 use murmuration_chain::memo::Shared;
 use murmuration_chain::recovery::OwnerCommand;
 use murmuration_chain::topics::Topics;
+use murmuration_chain::types::codec::{pack, unpack};
 use murmuration_chain::types::*;
 use murmuration_client::gateway::{self, BLOCKS_READ, Found, Member, Want};
 use murmuration_client::wire::{Frames, Reply, Standing, frame};
@@ -201,11 +202,30 @@ impl Town {
 
     /// Founds the world as the last release did.
     pub fn found_in_version_0(&mut self) {
+        self.add_member_with(self.first_log(LedgerVersion::V0))
+    }
+
+    /// A world of one member, whose move from ledger version 1 is fixed for a round that no test reaches.
+    pub fn in_version_1() -> Self {
+        let mut town = Self::of(0);
+        let mut log = town.first_log(LedgerVersion::V1);
+        let Record::Checkpoint(first) = &mut log[0] else { panic!("a log starts with one") };
+        let mut ledger = (**first.ledger()).clone();
+        let rest = pack(first).split_off(pack(&ledger).len());
+        let versions = (LedgerVersion::V1, Some(Round(1 << 40)), Vec::<u8>::new(), None::<Round>);
+        ledger.versions = unpack(&pack(&versions)).unwrap();
+        *first = unpack(&[pack(&ledger), rest].concat()).unwrap();
+        town.add_member_with(log);
+        town.run(15.0);
+        assert_eq!(town.houses[0].peer.status(town.now).ledger_version, LedgerVersion::V1);
+        town
+    }
+
+    fn first_log(&self, version: LedgerVersion) -> Vec<Record> {
         let contact = Contact { id: identity(0).id(), addr: socket(0), relay: None };
         let founder =
             (contact, Scheme::Insecure.key(identity(0).vote_secret().unwrap()), Line::Weak);
-        let mut logs = Peer::genesis_in(LedgerVersion::V0, &self.world, &[founder], [1; 32]);
-        self.add_member_with(logs.remove(0))
+        Peer::genesis_in(version, &self.world, &[founder], [1; 32]).remove(0)
     }
 
     fn add_member_with(&mut self, log: Vec<Record>) {

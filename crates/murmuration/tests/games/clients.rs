@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration::client::{Config, Identity, Item, Reading, Start, Topics, Transports};
-use murmuration::{Client, Delivery, Node, Options, Position, Post};
+use murmuration::{Client, Delivery, Link, Node, Options, Position, Post, Ticket};
 use tokio::time::timeout;
 
 use crate::support::{Game, publish, until};
@@ -62,6 +62,22 @@ async fn clients_publish_by_either_transport_and_get_a_members_items_through_its
         node.stop().await;
     };
     timeout(Duration::from_secs(120), story).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_ticket_gives_a_client_the_history_of_its_trustees() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = host(folder.path()).await;
+    let wait = async {
+        while node.ticket().mark.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.unwrap();
+    let passed_on: Ticket = node.ticket().to_string().parse().unwrap();
+    let link: Link = passed_on.to_string().parse().unwrap();
+    assert_eq!(link.history, Some(node.status().history));
+    node.stop().await;
 }
 
 #[test]
