@@ -4,7 +4,7 @@ from asyncio import gather, sleep
 
 from outsiders import stays_out
 from packages import build
-from sessions import PLAY_S, Player
+from sessions import PLAY_S, Player, require_a_sealed_snapshot
 from trials import harry, trial
 from visitors import visited_world
 from world import Misfire, Peer, World
@@ -48,6 +48,7 @@ async def medley(w: World) -> None:
     await gather(*(w.start(it, "--follow-only", join=daemons, may_refuse=True) for it in banned))
     await stays_out(w, "P45", banned, 12)
     await w.kill(*banned)
+    await require_a_sealed_snapshot(daemons[0])
 
 
 trial(cores=3, seconds=160)(medley)

@@ -25,6 +25,7 @@ class Player(Peer):
     """A game with a peer inside it."""
 
     process: Any
+    is_done = False
 
     async def start(self, w: World, env: dict[str, str]) -> None:
         self.run, self.may_exit = self.run + 1, False
@@ -42,6 +43,7 @@ class Player(Peer):
         while (line := await self.process.stdout.readline()).endswith(b"\n"):
             kind, fields = json.loads(line)
             w.write(kind, peer=self.name, **fields)
+            self.is_done |= kind == "game_done"
 
     async def suffer(self, w: World, env: dict[str, str]) -> None:
         """Plays through one fault after another, and then until every move is settled."""
@@ -62,6 +64,12 @@ class Player(Peer):
             await asyncio.sleep(dice.choice([0.5, 2, 6]))
         self.may_exit = True
         self.process.stdin.write(b"\n")
+        await w.until(lambda: self.is_done, RECOVERY_S)
+        # It vanishes for good, so the seats that were restored or restarted must first be past their fences.
+        await w.until(lambda: w.now() > end + 30, 30)
+        resumed = max(it.status.get("round", 0) for it in w.peers)
+        await w.until(lambda: any(it.status.get("round", 0) > resumed + 100 for it in w.peers), RECOVERY_S)
+        self.process.stdin.close()
         await asyncio.wait([self.listening], timeout=RECOVERY_S)
         await w.kill(self)
 
@@ -86,7 +94,11 @@ async def sessions(w: World) -> None:
     daemons = await w.found(5)
     players = [Player(w, 50 + number).suffer(w, env) for number in range(3)]
     await asyncio.gather(harry(w, daemons, PLAY_S, at_once=1), *players)
-    if not (await daemons[0].api.request("GET", "/v1/status")).json["sealed_snapshot"]:
+    await require_a_sealed_snapshot(daemons[0])
+
+
+async def require_a_sealed_snapshot(daemon: Peer) -> None:
+    if not (await daemon.api.request("GET", "/v1/status")).json["sealed_snapshot"]:
         raise Misfire("no snapshot was sealed")
 
 
@@ -143,7 +155,7 @@ def a_game_drifts(f: Facts, rows: list[Row]) -> None:
     rows.append(f["game_state"][0] | {"digest": -1})
 
 
-trial(cores=2, seconds=130)(sessions)
+trial(cores=2, seconds=170)(sessions)
 promise(63, "a move has one turn, and a true outcome")(one_turn)
 promise(64, "every copy of a game has one state")(one_state)
 for spoil in (a_move_has_two_turns, a_move_is_lost, an_outcome_is_false):

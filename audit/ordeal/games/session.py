@@ -51,5 +51,7 @@ while True:
         elif news.cause == "desync":
             say("game_desync", text=news.value)
     if is_done:
-        peer.leave()
+        say("game_done")
+        sys.stdin.read()
+        peer.stop()
         break

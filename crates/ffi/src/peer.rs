@@ -198,10 +198,12 @@ impl Peer {
         let mut inbox = self.inbox();
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
+        let was_loading = inbox.snapshot.is_some();
+        let comes_once = |it: &Stopped| was_loading || matches!(it, Stopped::GivenUp(_));
         let next = match self.next_across_repairs(&mut inbox) {
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
             // Beside a session this comes only once, and is no end.
-            Err(told @ Stopped::GivenUp(_)) if self.session.is_repairing().is_some() => {
+            Err(told) if comes_once(&told) && self.session.is_repairing().is_some() => {
                 return Err(told);
             }
             Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
@@ -217,8 +219,9 @@ impl Peer {
     /// A session gets across a recovery by itself. So beside one, the stream tells of that once and goes on.
     fn next_across_repairs(&self, inbox: &mut Inbox) -> Result<Option<Filled>, Stopped> {
         inbox.follow(self.node());
+        let was_loading = inbox.snapshot.is_some();
         let stopped = match inbox.next_in_stream() {
-            Err(stopped) => stopped,
+            Err(stopped) if !was_loading => stopped,
             next => return next,
         };
         match (&stopped, self.session.is_repairing()) {

@@ -43,14 +43,15 @@ pub(crate) fn has_quorum(
 }
 
 /// Whether these applicants may take its quorum from a world of few voters, by the seats that have been heard `since`
-/// the last applied. A council bears the liars among all voters, so they can raise the quorum before they have seats.
+/// the last applied, or just before. A council bears the liars among all voters, so they can raise the quorum before they have seats.
 pub(crate) fn may_stop(
     net: &Net,
     ledger: &Ledger,
     me: PeerId,
     (coming, since): (&[Application], Time),
 ) -> bool {
-    let counts = |it: &Link| is_able(net, ledger, it) && it.silence(net.now) < net.now.since(since);
+    let lately = net.now.since(since) + 2 * net.round;
+    let counts = |it: &Link| is_able(net, ledger, it) && it.silence(net.now) < lately;
     let can_vote = |it| it == me || net.find(it).is_some_and(|id| counts(&net[id]));
     let settings = ledger.succession.settings();
     let quorum = |coming| {

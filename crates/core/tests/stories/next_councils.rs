@@ -209,9 +209,15 @@ fn a_newcomer_that_hears_nothing_does_not_hold_the_founders_clock_back() {
 fn known_issue_newcomers_with_different_sponsors_raise_the_quorum_of_a_world_with_dead_voters() {
     for wait in 0..8 {
         let mut village = Village::of(7);
+        village.run(f64::from(wait) * 0.4);
         (4..7).for_each(|index| village.cut_power(index));
-        village.run(2.0 + f64::from(wait) / 8.0);
-        (0..3).for_each(|contact| _ = village.add(contact));
+        assert!(plays(&mut village, HOST, 1));
+        for sponsor in 0..3 {
+            let newcomer = village.add(sponsor);
+            village.cut.extend((0..4).filter(|&it| it != sponsor).map(|it| (it, newcomer)));
+        }
+        village.run(1.5);
+        village.cut.clear();
         village.run(40.0);
         assert!(village.phase(HOST) == Phase::Live, "the world holds");
     }
