@@ -15,3 +15,5 @@
 **A second hole.** A log from before its founder's first vote has no count, so no watermark showed it to be old. Such a log is now old if the watermark counts any vote. That alone would refuse a second migration of one folder, so the file also names its founding, and says nothing of any other. Release 427adc4f takes the longer file for a reboot.
 
 **Tests.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy` and `a_founders_log_from_before_its_first_vote_is_known_for_a_copy`.
+
+Commit 427adc4f cannot read the longer watermark. A peer that goes back to that release counts each restart as a reboot, until its machine is really rebooted.

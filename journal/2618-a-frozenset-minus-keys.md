@@ -7,3 +7,5 @@
 **The fix.** There is none. The union was once no real set, which cured this but cannot serve for `isinstance` and `set.union(it)`. Both work at 427adc4f. Sort the result.
 
 **The test.** `test_known_issue_a_frozenset_minus_a_union_of_keys_is_sorted`, which is expected to fail.
+
+An independent model that tested these fixes found two more forms, which commit 427adc4f has too, and which have no test: `a_plain_dict.keys() & stored_set`, and `it.__class__(it)` of a set that was just stored.

@@ -610,6 +610,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2618](2618-a-frozenset-minus-keys.md) A frozenset minus a union of stored keys has hash order
 - [2619](2619-ctrl-c-froze-a-peer.md) Ctrl-C froze all calls of a Python peer
 - [2620](2620-a-rehearsal-that-ended-at-a-clone.md) A Node.js migration that cloned could change a constant
+- [2612](2612-a-misreading-that-filled-the-stack.md) A Rust game's trial of postcard overflowed the stack
+- [2613](2613-a-misreading-that-swapped-two-purses.md) A Rust game's snapshot gave one player's gold to another
 
 ### Clients and gateways
 
@@ -650,6 +652,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2654](2654-a-burst-on-a-slow-line.md) A client on a slow line never got past a burst
 - [2655](2655-a-restart-kept-a-lost-receipt.md) A client's restart kept the receipt of a lost event
 - [2656](2656-five-dead-gateways.md) Five dead gateways filled Chromium's queue of handshakes
+- [2660](2660-a-section-held-up-the-stream.md) The fetch of a section held up a page's stream
+- [2661](2661-a-comparison-froze-the-game.md) A comparison froze a page's game
+- [2662](2662-a-clients-own-place-was-refused.md) A client of topics refused its own places
+- [2663](2663-a-stored-link-of-a-lost-run.md) A stored link of a lost run shut a page out
 
 ### Recoveries and stored data
 
@@ -683,6 +689,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2700](2700-a-survivor-that-the-folder-never-knew.md) A recovery gave up the events of a survivor that its folder never knew
 - [2701](2701-a-retry-at-a-peer-that-started-in-an-outage.md) A retry doubled at a peer that started with no log in an outage
 - [2702](2702-an-overruled-peer-blamed-its-reader.md) An overruled peer called a standing place given up
+- [2710](2710-a-repair-left-no-way-in.md) A repair left a peer with no way in
 
 ### The ledger, trust and councils
 
@@ -718,6 +725,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2853](2853-a-ban-through-a-follower.md) A ban through a follower stopped a world in which a voter had just crashed
 - [2854](2854-a-public-name-with-a-port.md) A public name with a port spoiled a peer's tickets
 - [2855](2855-a-trial-that-took-its-own-quorum.md) The ordeal's sessions took their own world's quorum
+- [2856](2856-a-recovery-at-a-barred-peer.md) A recovery at a banned peer was confirmed, and seated nobody
+- [2857](2857-a-load-during-a-repair.md) A snapshot that C# loaded during a repair was never answered
+- [2858](2858-joins-through-several-sponsors.md) Newcomers with different sponsors can still stop a world that has dead voters
+- [2859](2859-a-guest-keeps-its-seat.md) A guest that has recovered a world keeps its seat beside the named host
 
 ### The API, migration and keys
 
