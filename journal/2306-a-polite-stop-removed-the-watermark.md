@@ -17,3 +17,5 @@
 **Tests.** `a_log_that_goes_back_after_a_polite_stop_is_known_for_a_copy` and `a_founders_log_from_before_its_first_vote_is_known_for_a_copy`.
 
 Commit 427adc4f cannot read the longer watermark. A peer that goes back to that release counts each restart as a reboot, until its machine is really rebooted.
+
+The fix also stopped a second `swarm --genesis` on one machine, whose logs have the first run's keys and founding. Seeding a log now removes that key's watermark.

@@ -29,4 +29,4 @@ Its witnesses then confirmed some of the held rounds. Any delivered round ended 
 [108](108-no-hidden-server.md) left 2 seeds of 12 stuck in `slow-and-quiet` with that delay. Seeds 0 to 99 now all recover, and none is late. The old cause was not traced.
 
 **Tests.** `newcomers_join_whose_contacts_lead_only_to_the_founder`, `a_newcomer_joins_that_starts_as_one_of_its_contacts_stops` and `other_worlds_that_were_once_stuck_recover`, in [`progress.rs`](../crates/lab/tests/cases/progress.rs).
-The three seeds of the last had come to pass before these changes. `only_the_round_that_servers_lacked_ends_a_skip`, in [`sync/tests.rs`](../crates/core/src/sync/tests.rs), pins the cause of one.
+The three seeds of the last had come to pass by chance before these changes, so their causes were shown at commit 427adc4f. `only_the_round_that_servers_lacked_ends_a_skip`, in [`sync/tests.rs`](../crates/core/src/sync/tests.rs), pins the cause of one.

@@ -97,7 +97,7 @@ async def sessions(w: World) -> None:
     await require_a_sealed_snapshot(daemons[0])
 
 
-async def require_a_sealed_snapshot(daemon: Peer) -> None:
+async def require_a_sealed_snapshot(daemon: Any) -> None:
     if not (await daemon.api.request("GET", "/v1/status")).json["sealed_snapshot"]:
         raise Misfire("no snapshot was sealed")
 

@@ -34,6 +34,10 @@ pub fn seed_log(data_dir: &Path, world: &WorldFile, records: &[Record]) -> Resul
     let (mut log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
     dir.claim(&world.world, recovered.is_empty())?;
     if !records.is_empty() {
+        if recovered.is_empty() {
+            // An earlier run of the same scenario had the same keys, and its votes would show this log to be old.
+            _ = std::fs::remove_file(crate::disk::watermark::path(world.world.id(), dir.secret()?));
+        }
         log.commit(records)?;
         let unused = Stamp::unused(dir.writer()?);
         let stamp = Stamp { usage: Usage::Surely, progress: log.progress(), ..unused };

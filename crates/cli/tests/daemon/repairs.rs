@@ -99,9 +99,11 @@ fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
 fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
     let world = World::new();
     let a = world.found("a");
-    let b = world.join("b", &a);
+    // A voter would be called all the time.
+    let b = world.start("b", &format!("--follow-only --join {}", a.contact)).live();
+    let voter = world.join("voter", &a);
     let address = b.listen().to_owned();
-    drop((a, b));
+    drop((a, b, voter));
     let survivor = std::net::UdpSocket::bind(address).unwrap();
     survivor.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
     let a = world.start("a", "");

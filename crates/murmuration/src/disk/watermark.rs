@@ -34,9 +34,7 @@ impl WatermarkFile {
         data_dir: &Path,
         is_first_run: bool,
     ) -> Result<Self, FileError> {
-        let name = blake3::derive_key("murmuration watermark", [world, secret].as_flattened());
-        let name = blake3::Hash::from(name).to_hex();
-        let path = PathBuf::from(format!("/dev/shm/murmuration-{}", &name[..32]));
+        let path = path(world, secret);
         let mut open = || {
             let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
             file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
@@ -95,6 +93,12 @@ impl WatermarkFile {
         self.file = None;
         Ok(())
     }
+}
+
+pub(crate) fn path(world: [u8; 32], secret: [u8; 32]) -> PathBuf {
+    let name = blake3::derive_key("murmuration watermark", [world, secret].as_flattened());
+    let name = blake3::Hash::from(name).to_hex();
+    PathBuf::from(format!("/dev/shm/murmuration-{}", &name[..32]))
 }
 
 /// The watermark in a file, unless the founding that follows it is not the peer's, as after a second migration.
