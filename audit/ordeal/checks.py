@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 from math import inf, log10
+from typing import Any
 
 from clients import name_of
 from facts import Facts, group, has_position, is_refusal, is_unknown
@@ -503,6 +504,18 @@ def world_time(f):
                     yield f"{at(b)}: {world:.1f} s of the world's time took {real:.1f} s in a calm world"
 
 
+def rollbacks_set(f: Facts) -> list[tuple[int, float, float]]:
+    """Each value of `--rollbacks`, when it was asked for, and the last round whose council may have it."""
+
+    def in_force_by(order: dict[str, Any]) -> float:
+        later = (it["round"] for it in f["status"] if it["peer"] == order["peer"] and it["t0"] > order["t"] and it["state"] == "live")
+        return next(later, inf) + 3 * 32  # Councils are fixed two terms ahead.
+
+    orders = f["rollbacks"]
+    values = [(1, 0.0), *((it["rollbacks"], it["t0"]) for it in orders)]
+    return [(*value, last) for value, last in zip(values, [*map(in_force_by, orders), inf], strict=True)]
+
+
 @promise(26, "statuses are true")
 def statuses_are_true(f):
     statuses = [it for it in f["status"] if it["council"]["seats"]]
@@ -515,10 +528,13 @@ def statuses_are_true(f):
                 f"{at(status)} ({status['state']}) named {shape(status)[0]} seats after round {status['round']};"
                 f" {at(usual)} named {shape(usual)[0]} after round {usual['round']}, in the same term"
             )
+    settings = rollbacks_set(f)
     for status in statuses:
         council, (n, liars) = status["council"], shape(status)
         quorum = (n + liars) // 2 + 1
-        if (council["quorum"], council["grown_quorum"]) != (quorum, min(n, max(quorum, n + liars + 2 - quorum))):
+        borne = [it for it, asked, last in settings if asked <= status["t"] and status["round"] <= last]
+        grown = [min(n, max(quorum, n + liars + 1 + rollbacks - quorum)) for rollbacks in borne]
+        if council["quorum"] != quorum or council["grown_quorum"] not in grown:
             yield f"{at(status)} named quorums that do not fit: {council}"
 
 

@@ -10,13 +10,13 @@ from visitors import visited_world
 from world import Misfire, Peer, World
 
 
-async def order(w: World, *words: object) -> None:
-    """Gives a command at one daemon after another, until one confirms it. Any may be in trouble."""
+async def order(w: World, *words: object) -> Peer:
+    """Gives a command at one daemon after another, since any may be in trouble. Returns the one that confirms it."""
     for peer in w.peers * 3:
         if peer.is_seated and not peer.faults:
             code, _ = await w.cli("world", *words, "--world", w.file, "--data", peer.dir, check=False)
             if code == 0:
-                return
+                return peer
         await sleep(1)
     raise Misfire(f"no daemon confirmed {words}")
 
@@ -29,7 +29,9 @@ async def govern(w: World) -> list[Peer]:
         await w.start(guest, "--follow-only", join=w.peers, may_refuse=True)
         await sleep(w.dice.uniform(3, 10))
         await order(w, "ban", "--player", guest.id)
-        await order(w, "set", "--rollbacks", rollbacks)
+        asked = w.now()
+        through = await order(w, "set", "--rollbacks", rollbacks)
+        w.write("rollbacks", t0=asked, peer=through.name, rollbacks=rollbacks)
     return guests
 
 

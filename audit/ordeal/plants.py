@@ -280,6 +280,12 @@ def wrong_council(f, rows):
     status["council"] = {**status["council"], "seats": status["council"]["seats"] + 1}
 
 
+@plant("P26")
+def wrong_grown_quorum(f, rows):
+    status = f["status"][-1]
+    status["council"] = {**status["council"], "grown_quorum": status["council"]["grown_quorum"] - 1}
+
+
 @plant("P28")
 def accepted_without_quorum(f, rows):
     outage = f["stranded"][0]

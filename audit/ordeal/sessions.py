@@ -70,7 +70,7 @@ class Player(Peer):
         resumed = max(it.status.get("round", 0) for it in w.peers)
         await w.until(lambda: any(it.status.get("round", 0) > resumed + 100 for it in w.peers), RECOVERY_S)
         self.process.stdin.close()
-        await asyncio.wait([self.listening], timeout=RECOVERY_S)
+        await w.until(lambda: self.listening.done() and not self.is_running, RECOVERY_S)
         await w.kill(self)
 
     async def crash(self, w: World, env: dict[str, str], away: float, has_backup: bool) -> None:
