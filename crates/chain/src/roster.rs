@@ -266,11 +266,14 @@ impl Roster {
         &self.former
     }
 
-    /// The few whose old folders an owner may recover from: the former members, and the voters if those are up to nine.
+    /// The few whose old folders an owner may recover from: in a small world, the members and the former ones. In a
+    /// large one, the voters if those are up to nine.
     pub fn possible_recoverers(&self) -> Vec<Contact> {
-        let voters = self.candidates().nth(9).is_none().then(|| self.candidates());
-        let voters = voters.into_iter().flatten().map(|(_, it)| it.contact);
-        self.former.iter().copied().chain(voters).collect()
+        let (is_small, has_few_voters) =
+            (self.staying() <= FULL_MESH, self.candidates().nth(9).is_none());
+        let members = (is_small || has_few_voters).then(|| self.members()).into_iter().flatten();
+        let members = members.filter(|(_, it)| is_small || it.is_candidate());
+        self.former.iter().copied().chain(members.map(|(_, it)| it.contact)).collect()
     }
 
     /// Where a member or a former member was last said to be.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{World, eventually};
+use crate::harness::{Peer, World, eventually};
 use crate::owner::{accepted, return_past_a_recovery, wait_for};
 
 /// A world with the stopped folder `b`, which needs a repair.
@@ -99,18 +99,17 @@ fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
 fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
     let world = World::new();
     let a = world.found("a");
-    // A voter would be called all the time.
+    // With no other voter the world does not hold. If it did, every member would be called all the time.
     let b = world.start("b", &format!("--follow-only --join {}", a.contact)).live();
-    let voter = world.join("voter", &a);
     let address = b.listen().to_owned();
-    drop((a, b, voter));
+    drop((a, b));
     let survivor = std::net::UdpSocket::bind(address).unwrap();
     survivor.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
     let a = world.start("a", "");
     let is_knocked_at = || survivor.recv(&mut [0; 2048]).is_ok();
     eventually("it dials", || is_knocked_at().then_some(()));
     // Each later pause would be longer still.
-    while is_knocked_at() {}
+    eventually("its knocks grow rare", || (!is_knocked_at()).then_some(()));
     a.call("POST /v1/roll-call", &[], b"").ok();
     assert!((0..3).all(|_| is_knocked_at()));
 }
@@ -131,15 +130,44 @@ fn a_peer_that_holds_keeps_calling_a_crashed_voter_that_it_has_never_reached() {
 fn a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached() {
     let world = World::with("--round-ms 20");
     let a = world.found("a");
-    let [b, mut former] = ["b", "former"].map(|name| world.join(name, &a));
+    let [b, former] = ["b", "former"].map(|name| world.join(name, &a));
+    let address = leave(former, &a);
+    drop((a, b));
+    assert_keeps_calling(&world, &address);
+}
+
+#[test]
+fn a_peer_that_holds_keeps_calling_a_crashed_follower_that_it_has_never_reached() {
+    let world = World::with("--round-ms 20");
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    eventually("both sit", || (a.status()["council"]["seats"] == 2).then_some(()));
+    let crashed = world.start("crashed", &format!("--follow-only --join {}", a.contact));
+    eventually("it has joined", || (a.status()["members"] == 3).then_some(()));
+    let address = crashed.listen().to_owned();
+    drop((a, b, crashed));
+    assert_keeps_calling(&world, &address);
+}
+
+#[test]
+#[should_panic(expected = "its knocks grow rare")]
+fn known_issue_a_live_peer_calls_a_former_member_too_rarely_for_its_roll_call() {
+    let world = World::with("--round-ms 20");
+    let a = world.found("a");
+    let address = leave(world.join("former", &a), &a);
+    drop(a);
+    assert_keeps_calling(&world, &address);
+}
+
+/// Returns the leaver's address, once it is off the roster.
+fn leave(mut former: Peer, stays: &Peer) -> String {
     let address = former.listen().to_owned();
     former.process.signal("TERM");
     former.process.wait();
-    let round = || a.status()["round"].as_u64().unwrap();
+    let round = || stays.status()["round"].as_u64().unwrap();
     let forgotten = round() + 100;
     eventually("it is off the roster", || (round() > forgotten).then_some(()));
-    drop((a, b));
-    assert_keeps_calling(&world, &address);
+    address
 }
 
 fn assert_keeps_calling(world: &World, address: &str) {

@@ -1,4 +1,4 @@
-//! The voters and former members that a peer keeps calling while its world holds, however long they have been silent.
+//! The members and former members that a peer keeps calling while its world holds, however long they have been silent.
 //!
 //! One that is started to recover the world knows nobody who joined after it went. It must hear from such a survivor
 //! before its roll calls are over, and [the usual pauses](crate::net::backoff) soon outlast those.
