@@ -17,4 +17,4 @@
 **Tests.** `a_peer_that_holds_keeps_calling_a_former_member_that_it_has_never_reached`, `a_stranger_that_calls_the_roll_is_asked_in_turn` and `known_issue_a_roll_call_misses_a_survivor_if_neither_has_the_others_address`. Real daemons kept 21 of 21 after waits of 40, 55 and 100 s.
 
 **Attacks.** An independent model that tested this on real daemons lost an event when the recovering peer had crashed and was not yet evicted. A peer that holds now keeps calling up to nine voters too (`a_peer_that_holds_keeps_calling_a_crashed_voter…`).
-`a_roll_call_dials_a_survivor…` waits until the knocks at its survivor have grown rare, so that survivor is now the follower of a lone voter, whose world does not hold. [2890](2890-a-recoverer-that-nobody-kept-calling.md) has three more cases.
+`a_roll_call_dials_a_survivor…` waits until the knocks at its survivor have grown rare, so that survivor is now a contact that is not on the roster. [2890](2890-a-recoverer-that-nobody-kept-calling.md) has three more cases.

@@ -99,13 +99,16 @@ fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
 fn a_roll_call_dials_a_survivor_that_has_long_been_silent() {
     let world = World::new();
     let a = world.found("a");
-    // With no other voter the world does not hold. If it did, every member would be called all the time.
-    let b = world.start("b", &format!("--follow-only --join {}", a.contact)).live();
-    let address = b.listen().to_owned();
-    drop((a, b));
+    let voter = world.join("voter", &a);
+    let through = format!("--join {}", a.contact);
+    drop((a, voter));
+    // A member would be called all the time, so the survivor is only a contact.
+    let b = world.start("b", &through);
+    let (address, through) = (b.listen().to_owned(), format!("--join {}", b.contact));
+    drop(b);
     let survivor = std::net::UdpSocket::bind(address).unwrap();
     survivor.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
-    let a = world.start("a", "");
+    let a = world.start("a", &through);
     let is_knocked_at = || survivor.recv(&mut [0; 2048]).is_ok();
     eventually("it dials", || is_knocked_at().then_some(()));
     // Each later pause would be longer still.
