@@ -241,3 +241,26 @@ fn known_issue_a_guest_that_recovered_the_world_keeps_its_seat_beside_the_named_
     village.run(30.0);
     assert!(village.phase(HOST) == Phase::Live, "the host holds");
 }
+
+#[test]
+fn a_brief_hold_does_not_use_up_a_sponsors_wait_for_the_dead() {
+    for wait in 0..3 {
+        let mut village = Village::of(9);
+        village.run(f64::from(wait) * 0.17);
+        let first = village.add(HOST);
+        village.cut.extend((1..9).map(|it| (it, first)));
+        village.run(2.0);
+        village.cut.clear();
+        village.run(6.0);
+        village.with(first, Peer::leave);
+        village.run(14.0);
+        (5..9).for_each(|index| village.cut_power(index));
+        village.run(0.5);
+        let second = village.add(HOST);
+        village.cut.extend((1..9).map(|it| (it, second)));
+        village.run(8.0);
+        village.cut_power(second);
+        village.run(40.0);
+        assert_eq!(village.phase(HOST), Phase::Live, "{}", village.reason(HOST));
+    }
+}

@@ -23,7 +23,9 @@ impl Membership {
             self.sponsored.retain(|_, (_, then)| net.now.since(*then) < net.time_to_seal());
             let earlier = self.sponsored.values().map(|it| &it.0);
             let coming = Vec::from_iter(earlier.chain([&application]).cloned());
-            if next_council::may_stop(net, ledger, cx.me, (&coming, since)) && self.holds_on(cx) {
+            if !next_council::may_stop(net, ledger, cx.me, (&coming, since)) {
+                self.holding_back = None;
+            } else if self.holds_on(cx) {
                 self.held_back.entry(id).or_insert((application, since));
                 return None;
             }
