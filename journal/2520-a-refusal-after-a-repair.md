@@ -15,7 +15,9 @@
 
 **Cost.** Such a peer's callers lose those refusals for that long, unless they mark a key as new.
 
-**Limit.** A look-up speaks of the history that stands. A recovery that goes back can overturn its `never`, as it can its `delivered`.
+**Look-ups.** Such a peer also said `never` of the key. By the same rule it now says `unknown`, for every key that it lacks. The test below asserts that too, in simulation.
+
+**Limit.** After those ten minutes it says `never` again, which a recovery that goes back can overturn.
 
 **Test.** `a_key_is_not_refused_after_a_repair_since_the_owner_may_go_back` in [`histories.rs`](../crates/core/tests/stories/histories.rs).
 
