@@ -13,3 +13,16 @@
 **Limit.** Contacts that have not served before are used alone, by choice. The player may have given them because the noted members are not to be believed, and a timeout must not undo that. `known_issue_bare_contacts_hide_the_noted_members…` shows it.
 
 **Tests.** `a_guest_that_has_lost_its_log_comes_back_with_its_first_ticket_after_the_host_has_gone`, and the daemon's `a_peer_that_has_lost_its_log_comes_back_with_its_first_command…`.
+
+**A start with no contact forgot which had served.** An independent model that tested recovery found it on real daemons. Such a start wrote its empty roots over `way-in`, so the usual `--join` then counted as new, and never fell back. The file now carries the roots that last served, at its end, where earlier versions do not look.
+Not writing the file would not do: a restart in the middle of the replay would go by the old contact. The test is `a_start_with_no_contact_does_not_forget_which_have_served`.
+
+**Not reproduced.** The same model saw the fallback take 25 s after a recovery, where 427adc4f took 4. These are single runs on four real daemons:
+
+| The usual contact | 427adc4f | f4b73980 |
+|---|---|---|
+| Has gone, and the recovery kept the peer | Not live in 36 s | 8.9 s |
+| Has gone, and the recovery left the peer out | Not live in 36 s | 9.2 s |
+| Starts 7 s late and is recovered alone (timed from the recovery) | 2.5 s | 2.6 s |
+
+A later turn lasts 25 s, so a guess is that the contact came back during the noted members' turn, and did not call the peer itself.

@@ -13,3 +13,7 @@
 **Limit.** Such a peer is a newcomer with no ticket. If most of those members have gone, it may wait, and its status then asks for a contact. Contacts that the player gives replace them.
 
 **Tests.** `a_peer_of_whose_log_a_repair_leaves_nothing_joins_through_the_members_that_it_knew`. The test of 415 demanded the refusal to start. It now demands that the peer takes nothing from a member that still has the given-up history.
+
+**A regression.** An independent model that tested recovery found it on real daemons. A peer had joined in rounds that were given up, and the start of its log stood. Repaired, and started with no contact, it waited as `contacts_silent`, where 427adc4f was live in 6 s.
+Its log showed no membership, so the kept contacts became its witnesses, and they had gone. A repair now keeps contacts only if none of the log stands. The test is `a_repaired_peer_whose_join_was_given_up_does_not_wait_for_members_that_have_gone`.
+The test of 415 also demands that the repaired folder names no checkpoint and no mark, which does not depend on time.

@@ -152,7 +152,6 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     doubts.note_fork(stands, if head > stands { head } else { Position(0) });
     dir.set_doubts(&doubts)?;
 
-    way_back::keep_only_contacts(dir)?;
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     for file in if_present(snapshots).map_err(FileError::at(&folder))?.unwrap_or_default() {
@@ -168,6 +167,11 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
         drop(log);
         log::cut_all(&mut dir.files())?;
         (log, _) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
+    }
+    match needs_contact {
+        true => way_back::keep_only_contacts(dir)?,
+        // The log names members. A peer whose join was given up would wait for most of any contacts.
+        false => way_back::forget(dir)?,
     }
     log.branch()?;
     log.commit(&notes)?;

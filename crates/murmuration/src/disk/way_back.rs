@@ -21,7 +21,8 @@ use crate::{CheckpointId, FileError, Mark, NamedContact, Options, Phase, lock};
 /// A line for the world and its founding, one for the checkpoint, the date and the mark, and one for each member.
 const FILE: &str = "way-back";
 /// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
-/// Then the world that they were for, and what `way-back` said at that time.
+/// Then the world that they were for, and what `way-back` said at that time. If that start was given none,
+/// the last roots that have served come at the end.
 const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
@@ -31,6 +32,8 @@ const WRITE_EVERY: Duration = Duration::from_secs(60);
 const DATE_EVERY: Duration = Duration::from_secs(6 * 3600);
 /// Any one of so many members is enough to get back in.
 const NOTED_MEMBERS: usize = 16;
+
+type Given = (Option<CheckpointId>, Option<Mark>, Vec<NamedContact>);
 
 struct Note {
     world: String,
@@ -93,12 +96,15 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
         let expired = postcard::from_bytes::<(&str, &[u8], bool)>(rest).is_ok_and(|it| it.2);
         is_current.then_some((roots, expired))
     };
-    // The same ticket or contacts have got it in before, and it has noted other members since.
-    let has_served = std::fs::read(&path).is_ok_and(|bytes| {
-        let roots = postcard::to_stdvec(&(options.trust, options.mark, &options.join));
-        roots.is_ok_and(|it| bytes.starts_with(&it))
-    }) && kept().is_none()
-        && (options.trust.is_some() || !options.join.is_empty());
+    // The ticket or contacts that last got it in, if it has noted other members since.
+    let served = std::fs::read(&path).ok().and_then(|bytes| {
+        let (roots, rest) = postcard::take_from_bytes::<Given>(&bytes).ok()?;
+        match roots.0.is_none() && roots.2.is_empty() {
+            true => postcard::from_bytes::<(&str, &[u8], bool, Option<Given>)>(rest).ok()?.3,
+            false => kept().is_none().then_some(roots),
+        }
+    });
+    let has_served = served == Some((options.trust, options.mark, options.join.clone()));
     // Only a host that is known to have founded its world looks for it.
     let founds = options.found && (options.world.founding.is_none() || options.world.is_guests());
     if options.join.is_empty() && options.trust.is_none() && (has_log || !founds) {
@@ -109,8 +115,9 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
         }
         options.found &= options.join.is_empty();
     }
-    let given =
-        ((options.trust, options.mark, &options.join), (&world, &way_back, options.expired));
+    let served = served.filter(|_| options.trust.is_none() && options.join.is_empty());
+    let roots = (options.trust, options.mark, &options.join);
+    let given = (roots, (&world, &way_back, options.expired, served));
     let given = postcard::to_stdvec(&given).expect("plain data always encodes");
     let noted = take(options, has_served);
     if !options.join.is_empty()
@@ -129,11 +136,6 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
 /// Forgets every checkpoint and mark, since a recovery may have given them up. The given contacts and the noted
 /// members stay as the contacts of a start that is given none. It can be repeated after a crash.
 pub(crate) fn keep_only_contacts(dir: &DataDir) -> Result<(), FileError> {
-    type Given = (Option<CheckpointId>, Option<Mark>, Vec<NamedContact>);
-    let remove = |name| match is_present(&dir.path().join(name))? {
-        true => dir.remove(name),
-        false => Ok(()),
-    };
     let given = || {
         let ((.., contacts), world) = dir.load::<(Given, String)>(GIVEN_FILE).ok()??;
         Some((contacts, world))
@@ -151,9 +153,18 @@ pub(crate) fn keep_only_contacts(dir: &DataDir) -> Result<(), FileError> {
             let roots: Given = (None, None, contacts);
             dir.store(GIVEN_FILE, &(roots, (world, Vec::<u8>::new(), false)))?;
         }
-        None => remove(GIVEN_FILE)?,
+        None => remove(dir, GIVEN_FILE)?,
     }
-    remove(FILE)
+    remove(dir, FILE)
+}
+
+/// Forgets the contacts too.
+pub(crate) fn forget(dir: &DataDir) -> Result<(), FileError> {
+    [FILE, GIVEN_FILE].into_iter().try_for_each(|name| remove(dir, name))
+}
+
+fn remove(dir: &DataDir, name: &'static str) -> Result<(), FileError> {
+    if is_present(&dir.path().join(name))? { dir.remove(name) } else { Ok(()) }
 }
 
 /// Gives a peer that has lost its log what an earlier run kept, as far as that takes nothing from the roots that its
@@ -295,6 +306,25 @@ mod tests {
         folder.note(2);
         assert_eq!([1, 1].map(spare), [[contact(2)], [contact(2)]]);
         assert_eq!([3, 3].map(spare), [[], []]);
+    }
+
+    #[test]
+    fn a_start_with_no_contact_does_not_forget_which_have_served() {
+        let folder = Folder::new();
+        let spare = |log: &[Record], given| {
+            let mut options = Options::new(folder.1.clone(), folder.0.path());
+            options.join.push(contact(given));
+            recall(&mut options, log).spare
+        };
+        folder.start(false, &[], Some(1));
+        for noted in [2, 3] {
+            folder.note(noted);
+            for log in [&[][..], &[], &some_log()] {
+                assert_eq!(folder.start(false, log, None), noted);
+                assert_eq!(spare(log, 1), [contact(noted)]);
+            }
+        }
+        assert_eq!([4, 1].map(|given| spare(&[], given)), [[], []]);
     }
 
     #[test]

@@ -763,6 +763,8 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
     ann.stop().wait();
     let bob = game.start("bob", None);
     assert!(!folder.join("way-back").exists());
+    let roots = postcard::from_bytes(&fs::read(folder.join("way-in")).unwrap());
+    assert_eq!(roots, Ok((None::<CheckpointId>, None::<Mark>)));
     let cat = game.start("cat", None);
     cat.set_roots(NewRoots { join: Some(vec![bob.status().contact.into()]), ..Default::default() });
     std::thread::sleep(Duration::from_secs(4));
@@ -774,6 +776,28 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
         next(&mut cat.subscribe(Bookmark::new(Position(1), HistoryId(0)))).unwrap(),
         "Ann's island"
     );
+}
+
+#[test]
+fn a_repaired_peer_whose_join_was_given_up_does_not_wait_for_members_that_have_gone() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.stop().wait();
+    game.go_on_alone(&bob, &["Bob's island"]);
+    let [dan, cat] = ["dan", "cat"].map(|name| game.enter(name, Some(&bob)));
+    let folder = game.dir.path().join("cat");
+    until(|| fs::read_to_string(folder.join("way-back")).is_ok_and(|it| it.lines().count() == 4));
+    [cat, dan, bob].iter().for_each(|node| node.stop().wait());
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let cat = game.start("cat", Some(&ann));
+    until(|| cat.status().cause == Cause::GivenUp);
+    cat.stop().wait();
+    assert!(!repair(&folder).unwrap().unwrap().needs_contact);
+    let cat = game.start("cat", None);
+    assert_gets_on(&cat);
+    let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }
 
 /// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
