@@ -245,6 +245,20 @@ fn known_issue_a_peer_that_alone_is_starved_falls_behind() {
 }
 
 #[test]
+fn a_peer_that_cannot_keep_up_holds_no_other_back() {
+    // The fault changes nothing, and only names the peer.
+    let text = "peers = 70\nseconds = 14\ncalm_s = 4\nchurn.per_minute = 0
+        fault = [{ name = 'starved', at_s = 0, on.peers = [7], do.timer_speed = 1.0 }]";
+    let famine = Famine { share: 0.01, starved: vec![7] };
+    let history = run(&Scenario::parse(text).unwrap(), &famine, 2);
+    let [starved, rest] = ["starved", "not starved"].map(|group| {
+        judge(&history, &Scope { group: Some(group.into()), ..Scope::default() }).figures
+    });
+    assert!(rest.owed_pairs > 0);
+    assert_eq!((rest.misses, rest.hung_calls, starved.violations), (0, 0, 0));
+}
+
+#[test]
 fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
     assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1, 1), 0);
 }
