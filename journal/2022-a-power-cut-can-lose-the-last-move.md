@@ -14,4 +14,10 @@
 
 **The test** is `a_power_cut_just_after_the_call_loses_no_move`.
 
-**Still open in a page.** A page's main thread has no storage that is durable within a call, so a crash of the browser loses the last moves that were not sent. The test is "known_issue: a move that was not sent outlasts a crash of the browser".
+## In a page
+
+A browser writes `localStorage` seconds after `setItem` has returned. So each change of the outbox now also starts a synced write of a copy to IndexedDB. Either can be the later one, since a crash loses the end of the first, and a reload can abort the second. Both have a stamp, and a visit takes the later. The cost is a second write of the whole outbox, with one under way at a time.
+
+**Tests,** in Chromium: "a move that was not sent outlasts a crash of the browser, one write to the disk later" and "a reload keeps a move that the outbox's copy lacks".
+
+**Still open.** A crash before that one write has ended loses the move. A move's call is synchronous, and a page's main thread has no storage that is durable within a call. A worker has, but to wait for it takes shared memory, which only a page with cross-origin isolation gets. The test is "known_issue: a move that was not sent outlasts a crash of the browser before the disk has answered".

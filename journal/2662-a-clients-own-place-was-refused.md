@@ -8,13 +8,13 @@
 
 **The fix.** A recent start is at the end of the last round with topics, with its checksum. No topic has an event between that and the present, so the reader gets the same events.
 
-**Still open.** A snapshot's place has no checksum, and nor have the time items after it until a round with topics reaches it. A session never resumes there. Three cures were reasoned through and not built:
+**Still open.** A snapshot's place has no checksum, and nor have the time items after it until a round with topics reaches it. A session never resumes there. Of three cures, only the last was built:
 
 | Cure | Why not |
 |---|---|
 | A gap's checksum | Any run serves that, so a state of a lost run would be played on |
 | Hold the snapshot until the next round with topics is proved | A slice does not say where its round begins, and the position may be in an earlier round |
-| Take the whole stream up to the snapshot | Every join would cost a checkpoint and its rounds |
+| Take the whole stream up to the snapshot | It held the snapshot back until the whole stream had given the checksum, and the simulated client then resumed there. But every join from a snapshot, even a session's, then takes a checkpoint, all events since and two more connections. A page takes one topic because its line may not carry those |
 
 A head that names the checksum of its snapshot's position would cure it. That changes what trustees sign.
 

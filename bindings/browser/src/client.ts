@@ -62,7 +62,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #reader?: "stream" | "game";
   #isOnlyTab = false;
   #unlock?: (value?: unknown) => void;
-  /** The game's outbox as this client last read or wrote it, and a later one that the storage had no room for. */
+  /** The game's outbox as this client last read or wrote it, and a later one that the storage has lost or had no room for. */
   #storedOutbox = "";
   #unstoredOutbox?: string;
   #ended?: Stopped;
@@ -87,6 +87,8 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const client = new Client(wasm, shelf, key, link, options);
     try {
       client.#isOnlyTab = await claim(client.#outboxName, new Promise((resolve) => (client.#unlock = resolve)));
+      client.#unstoredOutbox = await shelf.lost(client.#outboxName);
+      client.#storedOutbox = shelf.get(client.#outboxName);
       await client.#catchUp();
       return client;
     } catch (error) {
@@ -175,8 +177,8 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
       }
       if (!this.#isOnlyTab) throw new Refused("directory_in_use", "this player is in this world in another tab; close that first");
-      this.#storedOutbox = this.#shelf.get(this.#outboxName);
-      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...toBytes(this.#storedOutbox)]));
+      if (this.#unstoredOutbox === undefined) this.#storedOutbox = this.#shelf.get(this.#outboxName);
+      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...toBytes(this.#unstoredOutbox ?? this.#storedOutbox)]));
       this.#reader = "game";
       return ok;
     }
@@ -207,7 +209,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const { ok: span, bytes } = this.#wasm("take_outbox");
     if (span) this.#unstoredOutbox = toText(bytes(span));
     if (this.#unstoredOutbox === undefined) return true;
-    if (!this.#shelf.set(this.#outboxName, this.#unstoredOutbox)) return false;
+    if (!this.#shelf.keep(this.#outboxName, this.#unstoredOutbox)) return false;
     [this.#storedOutbox, this.#unstoredOutbox] = [this.#unstoredOutbox, undefined];
     return true;
   }

@@ -1,7 +1,7 @@
 /** What a client keeps between visits. */
 
+import { keepKey, readCopy, writeCopy } from "./database.js";
 import { Refused } from "./errors.js";
-import { keepKey } from "./key.js";
 import { type Bytes, instantiate } from "./wasm.js";
 
 export interface KeyOptions {
@@ -26,10 +26,12 @@ function usualStorage(): Storage | undefined {
 
 export class Shelf {
   readonly #storage: NonNullable<KeyOptions["storage"]>;
+  readonly #hasCopies: boolean;
 
   constructor({ storage = usualStorage() }: KeyOptions) {
     if (!storage) throw new Refused("disk", "there is no localStorage here; pass `storage`");
     this.#storage = storage;
+    this.#hasCopies = storage === usualStorage() && typeof indexedDB !== "undefined";
   }
 
   /** The player's secret key. A new one is on the disk before anybody has it. */
@@ -41,9 +43,8 @@ export class Shelf {
 
   async #storedKey(): Promise<string> {
     const choose = (kept?: string): string => this.get("key") || kept || toText(random());
-    const hasCopy = this.#storage === usualStorage() && typeof indexedDB !== "undefined";
-    const key = hasCopy ? await keepKey(choose).catch(() => this.get("key")) : choose();
-    if (key && (key === this.get("key") || this.set("key", key) || hasCopy)) return key;
+    const key = this.#hasCopies ? await keepKey(choose).catch(() => this.get("key")) : choose();
+    if (key && (key === this.get("key") || this.set("key", key) || this.#hasCopies)) return key;
     throw new Refused("disk", "the player's new key cannot be stored; free some of this site's storage, or pass `key`");
   }
 
@@ -59,6 +60,23 @@ export class Shelf {
     } catch {
       return false;
     }
+  }
+
+  /** As `set`, and it starts to write a copy to the disk. */
+  keep(name: string, text: string): boolean {
+    if (!this.#hasCopies) return this.set(name, text);
+    const last = this.get(`stamp:${name}`);
+    const stamp = Math.max(Date.now(), Number(last) + 1);
+    const hadRoom = this.set(`stamp:${name}`, String(stamp)) && this.set(name, text);
+    if (hadRoom) void writeCopy(name, [stamp, text]);
+    else this.set(`stamp:${name}`, last);
+    return hadRoom;
+  }
+
+  /** What was last given to `keep`, if a crash has taken that from the storage. */
+  async lost(name: string): Promise<string | undefined> {
+    const copy = this.#hasCopies ? await readCopy(name) : undefined;
+    return copy && copy[0] > Number(this.get(`stamp:${name}`)) ? copy[1] : undefined;
   }
 }
 

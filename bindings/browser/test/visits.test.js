@@ -21,6 +21,16 @@ const play = (page, link) =>
     return [...game.state.said];
   }, link);
 
+/** Waits for the writes to IndexedDB that have begun, and holds up all later ones. */
+const stallDatabase = (page) =>
+  page.evaluate(async () => {
+    const { target } = await new Promise((resolve) => (indexedDB.open("murmuration").onsuccess = resolve));
+    const store = target.result.transaction("murmuration", "readwrite").objectStore("murmuration");
+    await new Promise(function read(resolve) {
+      store.get("key").onsuccess = () => (resolve(), read(resolve));
+    });
+  });
+
 const stop = ({ child }, signal) => (child.kill(signal), once(child, "exit"));
 
 describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
@@ -66,20 +76,40 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     assert.deepEqual(await play(await chromium.load(page), printed.link), ["bye", ...Array.from({ length: made }, (_, it) => String(it))]);
   });
 
-  it("known_issue: a move that was not sent outlasts a crash of the browser", async () => {
+  // The browser may happen to write its storage just in time.
+  const crashThrice = async ({ beforeMove, afterMove }) => {
     const { printed } = await daemon("host");
-    // The browser may happen to write its storage just in time.
-    const crashThrice = async () => {
-      for (const text of ["one", "two", "three"]) {
-        const folder = newFolder();
-        const first = await chromium.lasting(folder);
-        await play(first.page, printed.link);
-        await first.page.evaluate((text) => void (game.moves.say(text), game.peer.close()), text);
-        await first.kill();
-        assert.ok((await play((await chromium.lasting(folder)).page, printed.link)).includes(text), "the move is lost");
-      }
-    };
-    await assert.rejects(crashThrice, /the move is lost/);
+    const said = [];
+    for (const text of ["one", "two", "three"]) {
+      const folder = newFolder();
+      const first = await chromium.lasting(folder);
+      await play(first.page, printed.link);
+      await beforeMove?.(first.page);
+      await first.page.evaluate((text) => void (game.moves.say(text), game.peer.close()), text);
+      await afterMove?.(first.page);
+      await first.kill();
+      said.push(text);
+      const found = await play((await chromium.lasting(folder)).page, printed.link);
+      assert.ok(found.includes(text), "the move is lost");
+      assert.deepEqual(found, said);
+    }
+  };
+
+  it("a move that was not sent outlasts a crash of the browser, one write to the disk later", () => crashThrice({ afterMove: stallDatabase }));
+
+  it("known_issue: a move that was not sent outlasts a crash of the browser before the disk has answered", () =>
+    assert.rejects(crashThrice({ beforeMove: stallDatabase }), /the move is lost/));
+
+  it("a reload keeps a move that the outbox's copy lacks", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    await play(page, printed.link);
+    await page.evaluate(() => game.moves.say("copied"));
+    await stallDatabase(page);
+    await page.evaluate(() => game.moves.say("queued"));
+    await page.evaluate(() => void (game.moves.say("not copied"), game.peer.close()));
+    assert.deepEqual(await play(await chromium.load(page), printed.link), ["copied", "queued", "not copied"]);
+    // An open page must not block the way to a new player.
+    await page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("murmuration").onsuccess = () => resolve())));
   });
 
   it("a game goes back when its host does, and plays on", async () => {
