@@ -11,4 +11,7 @@
 **The same in Python.** `object.__setattr__`, which is how a frozen dataclass changes itself, writes to `__dict__` in C. Only a data descriptor sees that. A descriptor in Python slows every read of its field, so a game's records get them only if its modules make that call outside a constructor. New fields' names come from the strings in that code.
 A descriptor with no `__get__` would keep reads quick, but is itself the answer for a missing field. Audit hooks do not see plain attributes, and dictionary watchers need Python 3.12. The tests are `test_a_change_by_object_setattr_is_undone` and `test_a_frozen_record_that_changes_itself_is_stored_and_undone`.
 
-**Still open** for a call in a module with no record, or with a computed name of a new field: `test_known_issue_object_setattr_in_a_module_with_no_record_is_undone`.
+**In a module with no record,** the call was not found. Nor was one in a class that is no record, or in a table of functions. The search now covers all those, in each of the program's own modules that the game's lead to.
+It leaves out installed packages that have no record, since any such call in one would slow every game that imports it. The tests are `test_object_setattr_in_a_module_with_no_record_is_undone` and `test_object_setattr_in_a_class_that_is_no_record_is_undone`.
+
+**Still open** for a computed name of a new field, and for a call in an installed package or in a module that only a function imports: `test_known_issue_object_setattr_that_no_search_finds_is_undone`. No descriptor can wait under a name that is unknown, so only a walk of every record after each rule could see that.

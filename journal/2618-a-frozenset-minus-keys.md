@@ -8,4 +8,13 @@
 
 **The test.** `test_known_issue_a_frozenset_minus_a_union_of_keys_is_sorted`, which is expected to fail.
 
-An independent model that tested these fixes found two more forms, which commit 427adc4f has too, and which have no test: `a_plain_dict.keys() & stored_set`, and `it.__class__(it)` of a set that was just stored.
+An independent model that tested these fixes found two more forms, which commit 427adc4f has too, and only one of which calls the package.
+
+| Form | Today | Test |
+|---|---|---|
+| `it.__class__(it)` of a set that was just stored | Fixed: the view names the sorted subclass of `set` as its class | `test_a_copy_by_the_class_of_a_set_that_was_just_stored_is_sorted` |
+| `a_plain_dict.keys() & stored_set` | Open: the keys take any iterable, and make a built-in set | `test_known_issue_a_plain_dictionarys_keys_and_a_stored_set_are_sorted` |
+
+**A cure that failed.** Both open forms give a built-in set, so one rule for the class would have to sort those. A trial replaced the iterator of `set` and `frozenset` through `ctypes`.
+A `for` loop was then sorted, but `dict.fromkeys` and `pop` were not. `list(it)` was sorted in Python 3.10 to 3.12 and not in 3.13, which would split players even for sets of integers.
+Refusing the operator is no cure either, since `sorted(a.keys() & stored)` is right and works at 427adc4f.

@@ -9,6 +9,7 @@ from __future__ import annotations
 import sys
 from collections.abc import Iterable, Iterator
 from functools import cached_property
+from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -17,6 +18,7 @@ from ._names import is_library
 
 _BYPASSES = frozenset({"__setattr__", "__delattr__"})
 _HARMLESS_IN = _BYPASSES | {"__new__", "__init__", "__post_init__", "__setstate__"}
+_INSTALLED = frozenset({"site-packages", "dist-packages"})
 
 watched: dict[type, set[str]] = {}
 """The classes whose fields get descriptors, with the names that have been dealt with."""
@@ -69,11 +71,11 @@ def watch_if_bypassed(game: type) -> None:
     modules = _modules(game)
     members = [it for module in modules.values() for it in [*vars(module).items()]]
     kinds = [it for it in [*borrowers] if it.__module__ in modules]
-    bases = {base for kind in kinds for base in kind.__mro__}
-    members += [it for base in bases for it in vars(base).items()]
+    bases = {id(base): base for it in _classes(modules) for base in it.__mro__}
+    members += [it for base in bases.values() for it in [*vars(base).items()]]
     methods = {id(object.__setattr__), id(object.__delattr__)}
     bypasses = _BYPASSES | {name for name, it in members if id(it) in methods}
-    codes = [code for _, it in members for code in _codes(it)]
+    codes = [code for _, it in members for part in _entries(it) for code in _codes(part)]
     found = [it for it in codes if it.co_name not in _HARMLESS_IN and bypasses & {*it.co_names}]
     # A field that no record has yet is named by a string in that code.
     names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
@@ -83,18 +85,47 @@ def watch_if_bypassed(game: type) -> None:
 
 
 def _modules(game: type) -> dict[str, Any]:
-    """The game's modules, and those with records that these lead to."""
+    """The game's modules and those that they lead to, but no installed one without a record."""
     homes = {it.__module__ for it in [*borrowers] if not is_library(it.__module__)}
     names, found = [it.__module__ for it in game.__mro__], {}
     for name in names:
-        if name in homes and name not in found and name in sys.modules:
+        if name not in found and name in sys.modules and (name in homes or _is_own(name)):
             found[name] = sys.modules[name]
             for it in [*vars(found[name]).values()]:
-                if issubclass(type(it), type | FunctionType):
-                    names.append(str(getattr(it, "__module__", None)))
-                elif type(it) is ModuleType:
+                if type(it) is ModuleType:
                     names.append(it.__name__)
+                else:
+                    is_code = issubclass(type(it), type | FunctionType)
+                    names.append(str(getattr(it if is_code else type(it), "__module__", None)))
     return found
+
+
+def _is_own(name: str) -> bool:
+    module = sys.modules[name]
+    path = type(module) is ModuleType and not is_library(name) and vars(module).get("__file__")
+    return type(path) is str and _INSTALLED.isdisjoint(PurePath(path).parts)
+
+
+def _classes(modules: dict[str, Any]) -> Iterator[type]:
+    """Every class that those modules have defined, however deeply."""
+    found: list[type] = [object]
+    seen: set[int] = set()
+    for kind in found:
+        children: list[type] = type.__subclasses__(kind)
+        found += [it for it in children if id(it) not in seen]
+        seen.update(map(id, children))
+        # This runs no code of another package's metaclass.
+        home = type.__getattribute__(kind, "__dict__").get("__module__")
+        if type(home) is str and home in modules:
+            yield kind
+
+
+def _entries(it: Any) -> list[Any]:
+    """The functions of a table, or else the value itself."""
+    if type(it) is dict:
+        it = [*it.values()]
+    is_table = type(it) is list or type(it) is tuple
+    return [part for part in it if type(part) is FunctionType] if is_table else [it]
 
 
 def _codes(it: Any) -> Iterator[CodeType]:

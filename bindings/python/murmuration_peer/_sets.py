@@ -183,7 +183,7 @@ for _name in ("or", "and", "sub", "xor"):
 
 
 class _BorrowedSet(StoredSet):
-    __class__ = set  # type: ignore[assignment]  # for `isinstance`
+    __class__ = SortedSet  # type: ignore[assignment]  # for `isinstance`
 
     def add(self, value: Any) -> None:
         self._items.add(value)

@@ -162,6 +162,17 @@ def test_known_issue_a_frozenset_minus_a_union_of_keys_is_sorted(playing: Any) -
     assert told(game.play([1, 8])) == [1, 8]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_plain_dictionarys_keys_and_a_stored_set_are_sorted(playing: Any) -> None:
+    game = playing("self.s = set(a)\nctx.tell(list(dict.fromkeys(a).keys() & self.s))")
+    assert told(game.play([1, 8])) == [1, 8]
+
+
+def test_a_copy_by_the_class_of_a_set_that_was_just_stored_is_sorted(playing: Any) -> None:
+    game = playing("self.s = set(a)\nctx.tell(list(self.s.__class__(self.s)))")
+    assert told(game.play([1, 8])) == [1, 8]
+
+
 def test_a_key_that_is_assigned_again_and_then_changed_is_undone(playing: Any) -> None:
     unit = "@dataclass\nclass Unit(Record):\n  hp: int\n  def __hash__(self): return 1"
     body = "unit = Unit(9)\nself.d[unit] = 0\nself.d[unit] += 1\nunit.hp -= a\nself.d[unit] += 1"
@@ -534,10 +545,43 @@ def test_a_frozen_record_that_changes_itself_is_stored_and_undone(module: Any) -
         game.state.unit.hit("hp")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_object_setattr_in_a_module_with_no_record_is_undone(module: Any) -> None:
+def test_object_setattr_in_a_module_with_no_record_is_undone(module: Any) -> None:
     module("tools", "def put(record): object.__setattr__(record, 'x', 7)")
     rules = "class Using(Game):\n  def start(self, ctx): tools.put(self); raise Illegal"
     game = Copy(module("using", f"import tools\n{rules}").Using)
     game.run("start")
     assert game.save() == "{}"
+
+
+@pytest.mark.parametrize(
+    ("before", "rule"),
+    [
+        ("from tools import Tool", "Tool().put(self)"),
+        ("from tools import TOOL", "TOOL.put(self)"),
+        ("from tools import EFFECTS", "EFFECTS['put'](self)"),
+        ("from tools import Tool", "Tool.Inner.put(self)"),
+    ],
+)
+def test_object_setattr_in_a_class_that_is_no_record_is_undone(
+    module: Any, playing: Any, before: str, rule: str
+) -> None:
+    tools = """
+        class Tool:
+          def put(self, it): object.__setattr__(it, "x", 7)
+          class Inner:
+            def put(it): object.__setattr__(it, "y", 7)
+        TOOL, EFFECTS = Tool(), {"put": lambda it: object.__setattr__(it, "z", 7)}"""
+    module("tools", tools)
+    game = playing(f"{rule}\nraise Illegal", before)
+    assert (game.play(), game.save()) == ('{"illegal":""}', '{"d":{}}')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("rule", ["object.__setattr__(self, a, 7)", "import late; late.put(self)"])
+def test_known_issue_object_setattr_that_no_search_finds_is_undone(
+    module: Any, playing: Any, rule: str
+) -> None:
+    module("late", "def put(record): object.__setattr__(record, 'x', 7)")
+    game = playing(f"{rule}\nraise Illegal")
+    game.play("x")
+    assert game.save() == '{"d":{}}'
