@@ -7,7 +7,7 @@
 
 import { Mark, requireUnchanged } from "./builtins.js";
 import { allowKey, borrow, giveBack, isBorrowed, isData, restore, savedKeys, sortedCopy } from "./loans.js";
-import { define, hole, isObject, namedKeys, requireKey, sortedKeys, targets, unwrap } from "./values.js";
+import { define, hole, isObject, namedKeys, proxies, requireKey, sortedKeys, targets, unwrap, withOwnProxies } from "./values.js";
 
 /** The levels of one value that a rule stores. */
 const MAX_VALUE_DEPTH = 64;
@@ -15,8 +15,6 @@ const MAX_VALUE_DEPTH = 64;
 const MAX_STATE_DEPTH = 1000;
 /** How deeply a game's methods may call each other. The engine's own limit differs from one run to the next. */
 const MAX_CALL_DEPTH = 1000;
-/** How many objects of the old state a migration may read in its rehearsal, where each needs a proxy. */
-const MAX_REHEARSED = 50_000;
 /** What `String.match` adds to its array, which a game does not mean to store. */
 const MATCH_KEYS = ["index", "input", "groups", "indices"];
 const ABSENT = Symbol();
@@ -31,11 +29,11 @@ interface Running {
   /** The game's class, once the rule has read `constructor`. */
   marks: Mark[];
   calls: number;
+  /** A rehearsal's copy is thrown away, so it needs no `changes` or `depths`. */
   isRehearsal?: boolean;
 }
 
 let running: Running | undefined;
-const proxies = new WeakMap<object, object>();
 
 const read = (target: any, key: string): unknown => (Object.hasOwn(target, key) ? target[key] : ABSENT);
 
@@ -49,16 +47,20 @@ function change(target: any, key: string | symbol, value: unknown): true {
   if (!running) throw new TypeError("only a rule may change the state; make a move instead");
   requireKey(target, key, value);
   borrow(value);
-  const before = running.changes.get(target) ?? new Map<string, unknown>();
-  running.changes.set(target, before);
+  if (!running.isRehearsal) noteChange(running.changes, target, key, value);
+  write(target, key, value === 0 ? 0 : unwrap(value)); // JSON has no minus zero
+  return true;
+}
+
+function noteChange(changes: Changes, target: any, key: string, value: unknown): void {
+  const before = changes.get(target) ?? new Map<string, unknown>();
+  changes.set(target, before);
   const note = (it: string) => before.has(it) || before.set(it, read(target, it));
   if (Array.isArray(target)) {
     note("length");
     if (key === "length") target.slice(value as number).forEach((_, at) => note(String(Number(value) + at)));
   }
   note(key);
-  write(target, key, value === 0 ? 0 : unwrap(value)); // JSON has no minus zero
-  return true;
 }
 
 /** Whether the game's class has a getter or a setter of that name. */
@@ -98,8 +100,7 @@ function child(parent: object, value: unknown): unknown {
   if (running && typeof value === "string") allowKey(value);
   if (!running || !isObject(value)) return wrap(value);
   if (isBorrowed(value)) return borrow(value);
-  if (!running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
-  if (running.isRehearsal && running.depths.size > MAX_REHEARSED) throw new RangeError("the rehearsal is over");
+  if (!running.isRehearsal && !running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
   return wrap(value);
 }
 
@@ -188,7 +189,7 @@ export const adoptState = (state: object): object => adoptFields(state, MAX_STAT
  */
 export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: T, old: object) => void): void {
   const rule = running!;
-  running = { ...rule, changes: new Map(), depths: new Map(), isRehearsal: true };
+  running = { ...rule, isRehearsal: true };
   const clone = structuredClone;
   try {
     // The real one refuses a proxy, which would end the rehearsal before it has seen the constants.
@@ -200,7 +201,8 @@ export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: 
       }
     };
     Object.values(fresh).forEach(borrow);
-    fill(wrap(fresh), wrap(adoptState(unwrap(old))));
+    const copy = adoptState(unwrap(old));
+    withOwnProxies(() => fill(wrap(fresh), wrap(copy)));
   } catch {
     // Only the migration proper decides the outcome.
   }

@@ -10,8 +10,21 @@ export const isIndex = (key: string): boolean => String(Number(key) >>> 0) === k
 export const hole = (): TypeError => new TypeError("an array in the state cannot have holes");
 
 /** The object behind each proxy. */
-export const targets = new WeakMap<object, object>();
+export let targets = new WeakMap<object, object>();
+/** The proxy of each object. */
+export let proxies = new WeakMap<object, object>();
 export const unwrap = (value: any): any => (isObject(value) && targets.get(value)) || value;
+
+/** Runs `work` with proxies of its own, which are then forgotten. A `WeakMap` of millions would take minutes to fill. */
+export function withOwnProxies(work: () => void): void {
+  const before = [targets, proxies];
+  [targets, proxies] = [new Map(), new Map()];
+  try {
+    work();
+  } finally {
+    [targets, proxies] = before;
+  }
+}
 
 export function sortedKeys(target: object): string[] {
   const keys = Object.getOwnPropertyNames(target);

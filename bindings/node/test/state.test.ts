@@ -183,10 +183,21 @@ test("a constant that a migration stores and then changes is as it was for the n
   }
 });
 
-test("known_issue: a constant that a migration stores after 50,000 objects is as it was for the next one", () => {
+test("a constant that a migration stores after 50,000 objects is as it was for the next one", () => {
   const game = new Copy(`const START = { gold: 1 }; ${patched(playing(""), "old.l.forEach(() => {}); old.d.x = START; this.gold = ++old.d.x.gold").source}`);
   const saved = ["predicted", "final"].map(() => {
     game.order("load", 0, 1, { d: {}, l: Array(50_001).fill({}) });
+    assert.equal(game.run("migrate", null), "");
+    return game.save();
+  });
+  assert.deepEqual(saved, ['{"gold":2}', '{"gold":2}']);
+});
+
+test("known_issue: a constant that a migration stores after a clone by another name is as it was for the next one", () => {
+  const { source } = patched(playing(""), "clone(old.d); old.d.x = START; this.gold = ++old.d.x.gold");
+  const game = new Copy(`const START = { gold: 1 }, clone = structuredClone; ${source}`);
+  const saved = ["predicted", "final"].map(() => {
+    game.order("load", 0, 1, null);
     assert.equal(game.run("migrate", null), "");
     return game.save();
   });
