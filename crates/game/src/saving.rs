@@ -127,3 +127,19 @@ pub(crate) fn load_timer<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 pub(crate) fn save_move<T: Serialize + DeserializeOwned>(action: &T) -> Result<Vec<u8>, String> {
     save(action, &[Encoding::Json]).map_err(|error| format!("JSON cannot carry this move: {error}"))
 }
+
+#[cfg(test)]
+#[test]
+#[should_panic(expected = "it loads as another state")]
+fn known_issue_a_skipped_field_that_release_427adc4f_saved_loads_as_it_was() {
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Plot {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rent: Option<u32>,
+        level: u32,
+    }
+
+    let state = (Plot { rent: None, level: 0 }, vec![2u32, 5, 9, 7]);
+    let released = postcard::to_stdvec(&state).unwrap();
+    assert_eq!(state, load_state(&released).unwrap(), "it loads as another state");
+}
