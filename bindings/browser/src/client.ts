@@ -36,7 +36,7 @@ export interface Call {
   game(verb: string, request: unknown, obey: Obey): any;
 }
 
-export let internals: (client: Client) => { call: Call; isEnding: boolean; watch(): void };
+export let internals: (client: Client) => { call: Call; isEnding: boolean };
 export let firstTopic: (client: Client) => string | undefined;
 
 /** Follows a world through its gateways, and checks all that they send. */
@@ -76,7 +76,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         return client.#nextTurn();
       };
       const call = Object.assign(changed, { game: client.#game.bind(client) });
-      return { call, isEnding: client.#ended?.cause === "shut_down", watch() {} };
+      return { call, isEnding: client.#ended?.cause === "shut_down" };
     };
   }
 

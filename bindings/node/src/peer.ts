@@ -137,15 +137,15 @@ export async function repair(dataDir: string): Promise<number | undefined> {
 }
 
 /** What a `Session` needs of its peer. */
-export let internals: (peer: Peer) => { call: Call; isEnding: boolean; watch(): void };
+export let internals: (peer: Peer) => { call: Call; isEnding: boolean };
 
 /**
  * A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. With
  * `await using`, it leaves the world at the end of the block.
  */
 export class Peer implements AsyncDisposable {
-  /** Resolves when the peer has stopped, with a sentence that says why. */
-  stopped!: Promise<string>;
+  /** Resolves when the peer has stopped, with a sentence that says why. A session's repair is no stop. */
+  readonly stopped: Promise<string>;
   readonly #call: Call;
   readonly #keys = new NumberedKeys();
   #streams = 0;
@@ -157,21 +157,21 @@ export class Peer implements AsyncDisposable {
     readonly id: string,
   ) {
     this.#call = call;
-    this.#watch();
-  }
-
-  static {
-    internals = (peer) => ({ call: peer.#call, isEnding: peer.#ending, watch: () => peer.#watch() });
-  }
-
-  /** A session that has repaired the peer has started it again, and calls this too. */
-  #watch(): void {
-    if (running.has(this)) return;
-    this.stopped = this.#call({ call: "stopped" }).then(({ ok }) => {
+    this.stopped = call({ call: "stopped" }).then(({ ok }) => {
       running.delete(this);
       return ok;
     });
     running.add(this);
+  }
+
+  static {
+    internals = (peer) => ({ call: peer.#call, isEnding: peer.#ending });
+  }
+
+  /** Whether the peer runs, once its session has ended any repair that is under way. */
+  async #isRunning(): Promise<boolean> {
+    const { ok } = await this.#call({ call: "next_state" });
+    return ok !== null && ok.state !== "stopped";
   }
 
   /** Resolves once the log is recovered. The peer then joins by itself. An aborted start leaves no peer running. */
@@ -358,9 +358,9 @@ export class Peer implements AsyncDisposable {
     try {
       if (!this.#ending && running.has(this)) await this.leave();
     } catch (error) {
-      // It could not hand over its seat. It has stopped all the same, and an error would hide the outcome of the block.
-      if (!(error instanceof Stopped && error.cause === "holding")) throw error;
-      process.emitWarning(error.message);
+      // It could not hand over its seat, or was being repaired. It has stopped all the same, and an error would hide the outcome of the block.
+      if (!(error instanceof Stopped && ["holding", "shut_down"].includes(error.cause))) throw error;
+      if (error.cause === "holding") process.emitWarning(error.message);
     }
     await this.stopped;
   }
@@ -368,7 +368,8 @@ export class Peer implements AsyncDisposable {
   /** Stops at once, without telling the world, and frees the port and directory. */
   async stop(): Promise<void> {
     this.#ending = true;
-    await this.#call({ call: "stop" });
+    do await this.#call({ call: "stop" });
+    while (await this.#isRunning());
   }
 }
 

@@ -149,7 +149,6 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
       }
       ({ position: this.position, time_ms: this.timeMs, is_ready: this.isReady, unsettled: this.unsettled } = update);
       for (const news of update.news as News[]) {
-        if (news.type === "loaded") internals(this.peer).watch();
         if (news.type !== "settled") continue;
         this.#open.get(news.id)?.resolve(news.outcome);
         this.#open.delete(news.id);

@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
 
-import { type Client, createWorld, type Event, GivenUp, Peer, repair } from "../src/index.js";
+import { type Client, createWorld, type Event, Game, GivenUp, Peer, repair, Session } from "../src/index.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 const scratch = mkdtempSync(join(tmpdir(), "murmuration-"));
@@ -225,3 +225,50 @@ test("a restarted peer that cannot publish refuses a new event", async (t) => {
   // It cannot hand over its seat, which is no error at the end of a block.
   await peer[Symbol.asyncDispose]();
 });
+
+/** A running peer that has an event which the owner's later recovery gave up. */
+async function overruled(t: TestContext): Promise<Peer> {
+  const [world, annDir, bobDir] = [await newWorld(), newFolder(), newFolder()];
+  async function restart(dataDir: string, ...contacts: string[]): Promise<Peer> {
+    const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", join: contacts });
+    t.after(() => peer.stop());
+    return peer;
+  }
+  async function goOnAlone(peer: Peer): Promise<void> {
+    await waitUntil(async () => (await peer.status()).state === "holding");
+    await peer.recover(await peer.callRoll(), `${world}.owner-key`);
+    await peer.live();
+    await peer.publish(peer.id);
+  }
+  let ann = await enter(t, world, annDir);
+  let bob = await enter(t, world, bobDir, (await ann.status()).contact);
+  await ann.stop();
+  await goOnAlone(bob);
+  await bob.stop();
+  await goOnAlone((ann = await restart(annDir)));
+  bob = await restart(bobDir, (await ann.status()).contact);
+  await waitUntil(async () => (await bob.status()).state === "diverged");
+  return bob;
+}
+
+test("a peer that its session repairs has not stopped", async (t) => {
+  const bob = await overruled(t);
+  let why: string | undefined;
+  const stopped = bob.stopped.then((it) => (why = it));
+  const game = new Session(bob, Game);
+  await game.until(() => game.isReady);
+  assert.equal(why, undefined);
+  await bob.stop();
+  await stopped;
+});
+
+for (const how of ["stop", Symbol.asyncDispose] as const) {
+  test(`a peer stays stopped after ${String(how)} during its session's repair`, async (t) => {
+    const bob = await overruled(t);
+    const game = new Session(bob, Game);
+    await new Promise((resolve) => game.on("news", (it) => it.type === "waiting" && it.cause === "recovery" && resolve(bob[how]())));
+    await bob.stopped;
+    await assert.rejects(game.until(() => game.isReady), { name: "Stopped" });
+    assert.equal((await bob.status()).state, "stopped");
+  });
+}

@@ -177,7 +177,21 @@ impl Bridge {
             }
             Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
             Request::Stop => node?.stop().map(ok).boxed(),
-            Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
+            Request::Stopped => {
+                let (mut node, place) = (node?, self.node.clone());
+                let session = Arc::downgrade(&self.session);
+                async move {
+                    loop {
+                        let why = node.stopped().await;
+                        OptionFuture::from(session.upgrade().map(|it| it.repaired())).await;
+                        match lock(&place).clone() {
+                            Some(now) if !std::ptr::eq(now.options(), node.options()) => node = now,
+                            _ => return ok(why.to_string()),
+                        }
+                    }
+                }
+                .boxed()
+            }
         })
     }
 
