@@ -612,6 +612,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2620](2620-a-rehearsal-that-ended-at-a-clone.md) A Node.js migration that cloned could change a constant
 - [2612](2612-a-misreading-that-filled-the-stack.md) A Rust game's trial of postcard overflowed the stack
 - [2613](2613-a-misreading-that-swapped-two-purses.md) A Rust game's snapshot gave one player's gold to another
+- [2940](2940-a-repair-that-counted-as-a-stop.md) Node's `peer.stopped` resolved at a repair
+- [2941](2941-a-stop-during-a-repair.md) A Node.js peer that was stopped during a repair ran on
 
 ### Clients and gateways
 
@@ -690,6 +692,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2701](2701-a-retry-at-a-peer-that-started-in-an-outage.md) A retry doubled at a peer that started with no log in an outage
 - [2702](2702-an-overruled-peer-blamed-its-reader.md) An overruled peer called a standing place given up
 - [2710](2710-a-repair-left-no-way-in.md) A repair left a peer with no way in
+- [2890](2890-a-recoverer-that-nobody-kept-calling.md) A recovery gave up the events of a survivor that had stopped calling it
 
 ### The ledger, trust and councils
 
@@ -729,6 +732,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2857](2857-a-load-during-a-repair.md) A snapshot that C# loaded during a repair was never answered
 - [2858](2858-joins-through-several-sponsors.md) Newcomers with different sponsors can still stop a world that has dead voters
 - [2859](2859-a-guest-keeps-its-seat.md) A guest that has recovered a world keeps its seat beside the named host
+- [2920](2920-a-brief-hold-uses-up-a-sponsors-wait.md) A brief hold uses up a sponsor's wait
 
 ### The API, migration and keys
 
