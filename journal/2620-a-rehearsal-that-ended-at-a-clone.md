@@ -15,6 +15,6 @@ These are single runs of a migration that changes each object, in processor time
 | 1,000,000 | 5.4 s, 440 MB | 9.0 s, 545 MB | 5.9 s, 442 MB |
 | 3,000,000 | 19 s, 1.3 GB | Unfinished after 150 s | 20 s, 1.8 GB |
 
-**Still open.** The rehearsal ends early if the game kept its own reference to `structuredClone`. The expected failure is "a constant that a migration stores after a clone by another name…".
+**Still open.** The rehearsal ends early at anything that refuses a proxy, as when the game kept its own reference to `structuredClone`. The expected failure is "a constant that a migration stores after a clone by another name…".
 
 **The tests.** "a constant that a migration stores and then changes…" and "…stores after 50,000 objects…" in `bindings/node/test/state.test.ts`.

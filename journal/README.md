@@ -614,6 +614,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2613](2613-a-misreading-that-swapped-two-purses.md) A Rust game's snapshot gave one player's gold to another
 - [2940](2940-a-repair-that-counted-as-a-stop.md) Node's `peer.stopped` resolved at a repair
 - [2941](2941-a-stop-during-a-repair.md) A Node.js peer that was stopped during a repair ran on
+- [3081](3081-a-rehearsal-that-was-stricter.md) A migration's rehearsal was stricter than the migration
+- [3082](3082-a-c-stream-that-passed-an-unanswered-call.md) In C, the stream went on past a showdown or a load that had no answer
+- [3083](3083-a-die-of-a-given-up-history.md) In C#, a showdown kept the die of a history that was given up
+- [3084](3084-calls-after-main.md) In C, a poll after `main` has returned is reported as a bug
 
 ### Clients and gateways
 
@@ -658,6 +662,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2661](2661-a-comparison-froze-the-game.md) A comparison froze a page's game
 - [2662](2662-a-clients-own-place-was-refused.md) A client of topics refused its own places
 - [2663](2663-a-stored-link-of-a-lost-run.md) A stored link of a lost run shut a page out
+- [3080](3080-a-crash-brought-a-deleted-key-back.md) A browser's crash brought a deleted key back, and destroyed the new one
 
 ### Recoveries and stored data
 

@@ -12,7 +12,8 @@ from world import Misfire, Peer, World
 
 async def order(w: World, *words: object) -> Peer:
     """Gives a command at one daemon after another, since any may be in trouble. Returns the one that confirms it."""
-    for peer in w.peers * 3:
+    daemons: list[Peer] = w.peers * 3
+    for peer in daemons:
         if peer.is_seated and not peer.faults:
             code, _ = await w.cli("world", *words, "--world", w.file, "--data", peer.dir, check=False)
             if code == 0:

@@ -42,9 +42,14 @@ export class Shelf {
   }
 
   async #storedKey(): Promise<string> {
-    const choose = (kept?: string): string => this.get("key") || kept || toText(random());
-    const key = this.#hasCopies ? await keepKey(choose).catch(() => this.get("key")) : choose();
-    if (key && (key === this.get("key") || this.set("key", key) || this.#hasCopies)) return key;
+    // A crash can bring a deleted key back to the storage. So one that has been copied gives way to the copy.
+    const isNews = (): boolean => this.get("key") !== this.get("copied:key");
+    const choose = (kept?: string): string => (isNews() && this.get("key")) || kept || this.get("key") || toText(random());
+    const copied = this.#hasCopies ? await keepKey(choose).catch(() => "") : "";
+    const key = this.#hasCopies ? copied || this.get("key") : choose();
+    const isStored = key !== "" && (key === this.get("key") || this.set("key", key));
+    if (copied && isStored && isNews()) this.set("copied:key", key);
+    if (copied || isStored) return key;
     throw new Refused("disk", "the player's new key cannot be stored; free some of this site's storage, or pass `key`");
   }
 

@@ -50,6 +50,18 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     assert.equal(await page.evaluate(() => m.playerId()), await page.evaluate(() => m.playerId({ key: new Uint8Array(32).fill(7) })));
   });
 
+  it("a crash that undoes the deletion of an old key does not destroy the new one", async () => {
+    const { page } = await chromium.lasting(newFolder());
+    const old = await page.evaluate(() => m.playerId());
+    const onDisk = await page.evaluate(() => ({ ...localStorage }));
+    await page.evaluate(() => (localStorage.clear(), new Promise((it) => (indexedDB.deleteDatabase("murmuration").onsuccess = () => it()))));
+    const player = await page.evaluate(() => m.playerId());
+    assert.notEqual(player, old);
+    // What a crash leaves of localStorage depends on a timer of the browser's.
+    await page.evaluate((it) => (localStorage.clear(), void Object.assign(localStorage, it)), onDisk);
+    for (const _ of [1, 2]) assert.equal(await page.evaluate(() => m.playerId()), player);
+  });
+
   it("a move is stored within its call, or else refused, and a full storage ends nothing", async () => {
     const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
     await play(page, printed.link);

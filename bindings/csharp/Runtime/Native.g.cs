@@ -100,7 +100,8 @@ namespace Murmuration
         /// <summary>
         ///  Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
         ///  world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
-        ///  `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
+        ///  `NO_SNAPSHOT`, or else an error of the poll. `SNAPSHOT` cancels all wake-ups and showdowns: ask
+        ///  again for those of its state.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_load_snapshot", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_load_snapshot(void* peer, ulong at_least);
@@ -120,6 +121,7 @@ namespace Murmuration
         ///
         ///  The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
         ///  `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+        ///  If the peer stops before it has the result, the stream ends there.
         ///  The showdown's own events start with the byte 0xff and "showdown". Skip them.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_commit_reveal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]

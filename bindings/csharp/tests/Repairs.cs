@@ -56,7 +56,11 @@ static class Repairs
         using (var game = new Session<Idle>(peer))
         {
             peer.WakeAt(peer.Status.TimeMs + 100);
-            Until(() => seen.Count > 2 || (seen.Count == 2 && isWoken && game.IsReady), poll + (() => game.Update()));
+            ulong now = peer.Status.TimeMs;
+            Task<Revealed> standing = peer.CommitRevealAsync(new Showdown { Name = "die", After = 1, CommitByMs = now + 4000, RevealByMs = now + 8000 });
+            Task<Revealed> givenUp = peer.CommitRevealAsync(new Showdown { Name = "lot", After = 2, CommitByMs = now + 4000, RevealByMs = now + 3600000 });
+            Until(() => seen.Count > 2 || (seen.Count == 2 && isWoken && game.IsReady && standing.IsCompleted), poll + (() => game.Update()));
+            if (standing.Result.Seed != null || !givenUp.IsFaulted) throw new Exception("Broken: the showdowns were not counted again");
         }
         string story = string.Join(", ", seen);
         if (story != "back to 1, second") throw new Exception("Broken: " + story);

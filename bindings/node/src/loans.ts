@@ -21,7 +21,7 @@ const orders = new Map<object, string[]>();
 /** The names such as `constructor` that the rule has been given as data, in lower case. Most rules get none. */
 const hidden = new Set<string>();
 
-const isHidden = (key: string | symbol): boolean => hidden.has(String(key).toLowerCase());
+export const isHidden = (key: string | symbol): boolean => hidden.has(String(key).toLowerCase());
 
 /** Stands in for `Object.prototype` once a name is hidden. An assignment to a new key reaches it. */
 const hiding: object = new Proxy(Object.freeze({}), {

@@ -6,7 +6,7 @@
  */
 
 import { Mark, requireUnchanged } from "./builtins.js";
-import { allowKey, borrow, giveBack, isBorrowed, isData, restore, savedKeys, sortedCopy } from "./loans.js";
+import { allowKey, borrow, giveBack, isBorrowed, isData, isHidden, restore, savedKeys, sortedCopy } from "./loans.js";
 import { define, hole, isObject, namedKeys, proxies, requireKey, sortedKeys, targets, unwrap, withOwnProxies } from "./values.js";
 
 /** The levels of one value that a rule stores. */
@@ -100,7 +100,8 @@ function child(parent: object, value: unknown): unknown {
   if (running && typeof value === "string") allowKey(value);
   if (!running || !isObject(value)) return wrap(value);
   if (isBorrowed(value)) return borrow(value);
-  if (!running.isRehearsal && !running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
+  if (running.isRehearsal) return rehearsed(value);
+  if (!running.depths.has(value)) running.depths.set(value, depthOf(parent) + 1);
   return wrap(value);
 }
 
@@ -139,12 +140,36 @@ const handler: ProxyHandler<any> = {
   preventExtensions: () => false,
 };
 
+/** Acts as the plain data that the migration proper gets, or else a rehearsal would end before it has seen the constants. */
+const asIfPlain: ProxyHandler<any> = {
+  get(target, key, proxy) {
+    if (Object.hasOwn(target, key)) return child(target, Reflect.get(target, key, proxy));
+    return isData(target) && isHidden(key) ? undefined : Reflect.get(target, key, proxy);
+  },
+  getOwnPropertyDescriptor(target, key) {
+    const property = Reflect.getOwnPropertyDescriptor(target, key);
+    return property && "value" in property ? { ...property, value: child(target, property.value) } : property;
+  },
+  has: (target, key) => Object.hasOwn(target, key) || (key in target && !(isData(target) && isHidden(key))),
+  ownKeys: (target) => [...Array.from(handler.ownKeys!(target)), ...Object.getOwnPropertySymbols(target)],
+  set: (target, key, value) => (isHidden(key) ? define(target, key, borrow(value)) : Reflect.set(target, key, borrow(value))),
+  defineProperty(target, key, property) {
+    // A proxy must give out exactly what a frozen field holds.
+    const now = asIfPlain.getOwnPropertyDescriptor!(target, key);
+    if (now?.writable) target[key] = now.value;
+    borrow(property.value);
+    return Reflect.defineProperty(target, key, property);
+  },
+};
+
+const rehearsed = <T extends object>(value: T): T => (targets.has(value) ? value : wrap(value, asIfPlain));
+
 /** A part of the state as games see it. */
-export function wrap<T>(value: T): T {
+export function wrap<T>(value: T, traps = handler): T {
   if (!isObject(value)) return value;
   let proxy = proxies.get(value);
   if (!proxy) {
-    proxies.set(value, (proxy = new Proxy(value, handler) as object));
+    proxies.set(value, (proxy = new Proxy(value, traps) as object));
     targets.set(proxy, value);
   }
   return proxy as T;
@@ -197,12 +222,12 @@ export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: 
       try {
         return clone(value);
       } catch {
-        return wrap(adopt(value, MAX_STATE_DEPTH));
+        return rehearsed(adopt(value, MAX_STATE_DEPTH));
       }
     };
     Object.values(fresh).forEach(borrow);
     const copy = adoptState(unwrap(old));
-    withOwnProxies(() => fill(wrap(fresh), wrap(copy)));
+    withOwnProxies(() => fill(wrap(fresh), rehearsed(copy)));
   } catch {
     // Only the migration proper decides the outcome.
   }

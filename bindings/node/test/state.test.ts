@@ -174,6 +174,10 @@ test("an inner part of a constant is as it was for the next rule, even if the co
 test("a constant that a migration stores and then changes is as it was for the next one", () => {
   const migrations = ["this.d = old.d; this.d.x = START; this.d.x.gold++", "for (const it of [old.d]) { it.x = START; it.x.gold++; } this.d = old.d"];
   migrations.push("const d = structuredClone(old.d); d.x = START; d.x.gold++; this.d = d", `structuredClone([old.d]); ${migrations[1]}`);
+  const plainUses = ['old.d.hasOwnProperty("x")', "`${old.d}`", "Object.freeze(old)", "Object.seal(old)", 'if (!("valueOf" in old)) throw 0'];
+  plainUses.push('Object.defineProperty(old, "it", { get: () => 1 }); ({ ...old }); old.it', "old[Symbol()] = 1", "old.l = []; old.l[3] = 0");
+  migrations.push(...plainUses.map((it) => `${it}; ${migrations[1]}`));
+  migrations.push('const { d } = old; Object.defineProperty(d, "x", { value: START }); d.x.gold++; this.d = d');
   for (const migration of migrations) {
     const game = new Copy(`const START = { gold: 1 }; ${patched(playing("this.d.x = null"), migration).source}`);
     for (const _ of ["predicted", "final"]) {

@@ -636,7 +636,8 @@ MurmurationCode murmuration_put_snapshot(MurmurationPeer *peer,
 
 // Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
 // world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
-// `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
+// `NO_SNAPSHOT`, or else an error of the poll. `SNAPSHOT` cancels all wake-ups and showdowns: ask
+// again for those of its state.
 MurmurationCode murmuration_load_snapshot(MurmurationPeer *peer, uint64_t at_least);
 
 // Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
@@ -651,6 +652,7 @@ MurmurationCode murmuration_wake_at(MurmurationPeer *peer,
 //
 // The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
 // `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+// If the peer stops before it has the result, the stream ends there.
 // The showdown's own events start with the byte 0xff and "showdown". Skip them.
 MurmurationCode murmuration_commit_reveal(MurmurationPeer *peer,
                                           const MurmurationShowdown *showdown,

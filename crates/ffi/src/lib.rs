@@ -184,7 +184,8 @@ pub unsafe extern "C" fn murmuration_put_snapshot(
 
 /// Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
 /// world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
-/// `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
+/// `NO_SNAPSHOT`, or else an error of the poll. `SNAPSHOT` cancels all wake-ups and showdowns: ask
+/// again for those of its state.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_load_snapshot(peer: *mut Peer, at_least: u64) -> Code {
     guard(|| {
@@ -210,6 +211,7 @@ pub unsafe extern "C" fn murmuration_wake_at(peer: *mut Peer, time_ms: u64) -> C
 ///
 /// The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
 /// `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+/// If the peer stops before it has the result, the stream ends there.
 /// The showdown's own events start with the byte 0xff and "showdown". Skip them.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_commit_reveal(

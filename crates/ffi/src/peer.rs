@@ -20,8 +20,15 @@ use crate::types::{Item, Kind, c_text};
 /// An item, and what its `data` will point to.
 type Filled = (Item, Bytes);
 
-/// The open showdowns that end at one time, each with its tag.
-type Showdowns = VecDeque<(u64, Pending<Result<Revealed, ShowdownError>>)>;
+/// The open showdowns that end at one time.
+type Showdowns = VecDeque<OpenShowdown>;
+
+struct OpenShowdown {
+    tag: u64,
+    terms: Showdown,
+    value: Option<Vec<u8>>,
+    call: Pending<Result<Revealed, ShowdownError>>,
+}
 
 /// A running peer.
 pub struct Peer {
@@ -51,6 +58,8 @@ struct Inbox {
     /// The stream has reached this one, and waits until the `results` of its showdowns are polled.
     woken: Option<Duration>,
     results: VecDeque<Filled>,
+    /// The peer stopped before a load or a showdown had its answer, so the stream ends there.
+    cut_short: Option<Stopped>,
     /// Each gives its call's outcome, once there is one.
     calls: Vec<Box<dyn FnMut() -> Option<Filled> + Send>>,
     /// The outcomes that have come. A receipt waits here until the stream has reached its event.
@@ -75,6 +84,7 @@ impl Peer {
             wake_ups,
             woken,
             results,
+            cut_short: None,
             calls,
             outcomes: VecDeque::new(),
             lent,
@@ -150,7 +160,8 @@ impl Peer {
 
     pub(crate) fn commit_reveal(&self, showdown: &Showdown, value: Option<&[u8]>, tag: u64) {
         let call = self.node().commit_reveal(showdown, value);
-        self.inbox().wake_at(showdown.reveal_by).push_back((tag, call));
+        let open = OpenShowdown { tag, terms: showdown.clone(), value: value.map(Vec::from), call };
+        self.inbox().wake_at(showdown.reveal_by).push_back(open);
     }
 
     pub(crate) fn call_roll(&self, tag: u64) {
@@ -199,13 +210,14 @@ impl Peer {
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
         let was_loading = inbox.snapshot.is_some();
-        let comes_once = |it: &Stopped| was_loading || matches!(it, Stopped::GivenUp(_));
+        let has_session = || self.session.is_repairing().is_some();
         let next = match self.next_across_repairs(&mut inbox) {
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
-            // Beside a session this comes only once, and is no end.
-            Err(told) if comes_once(&told) && self.session.is_repairing().is_some() => {
+            // These come only once, and are no end.
+            Err(told) if was_loading && (inbox.cut_short.is_none() || has_session()) => {
                 return Err(told);
             }
+            Err(told @ Stopped::GivenUp(_)) if has_session() => return Err(told),
             Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
@@ -229,7 +241,7 @@ impl Peer {
                 let stands = stands.min(inbox.applied.position);
                 let is_news = inbox.gone_back_to.replace(stands) != Some(stands);
                 if !needs_repair {
-                    inbox.subscribe();
+                    inbox.go_on();
                 }
                 if is_news { Err(stopped) } else { Ok(None) }
             }
@@ -268,9 +280,27 @@ impl Inbox {
         let is_news = !std::ptr::eq(self.node.options(), node.options());
         if is_news {
             (self.states, self.node) = (node.states(), node);
-            self.subscribe();
+            self.go_on();
         }
         is_news
+    }
+
+    /// Goes on in the history that stands. Each open showdown is counted again there, unless its opening was given up.
+    fn go_on(&mut self) {
+        self.subscribe();
+        for showdowns in self.wake_ups.values_mut() {
+            showdowns.retain_mut(|open| {
+                let given_up = self.gone_back_to.filter(|&stands| open.terms.after > stands);
+                if let Some(stands) = given_up {
+                    let (item, data) =
+                        refused(Stopped::GivenUp(GivenUp { stands, needs_repair: false }));
+                    self.outcomes.push_back((Item { tag: open.tag, ..item }, data));
+                } else {
+                    open.call = self.node.commit_reveal(&open.terms, open.value.as_deref());
+                }
+                given_up.is_none()
+            });
+        }
     }
 
     fn subscribe(&mut self) {
@@ -279,8 +309,8 @@ impl Inbox {
             Some(stands) => self.node.read_again(stands),
             None => self.node.subscribe(self.applied),
         };
-        (self.applied, self.desynced, self.woken) =
-            (self.stream.bookmark(), self.node.desynced(), None);
+        (self.applied, self.desynced, self.woken, self.cut_short) =
+            (self.stream.bookmark(), self.node.desynced(), None, None);
         self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
     }
 
@@ -299,12 +329,18 @@ impl Inbox {
             None => at(Kind::NoSnapshot, Position(0)),
         });
         self.subscribe();
-        item.map(Some)
+        item.map(Some).inspect_err(|_| self.end_if_stopped())
+    }
+
+    fn end_if_stopped(&mut self) {
+        self.cut_short = self.node.stopped().try_take();
     }
 
     fn next_delivery(&mut self) -> Result<Option<Filled>, Stopped> {
-        if let Some(time) = self.woken {
-            return Ok(self.next_at_wake_up(time));
+        if let Some(stopped) = &self.cut_short {
+            return Err(stopped.clone());
+        } else if let Some(time) = self.woken {
+            return self.next_at_wake_up(time);
         } else if let Some(Ok(desync)) = self.desynced.try_take() {
             return Ok(Some(at(Kind::Desync, desync.own.position)));
         }
@@ -327,7 +363,7 @@ impl Inbox {
             }
             Delivery::Time(time) => {
                 self.woken = Some(time);
-                return Ok(self.next_at_wake_up(time));
+                return self.next_at_wake_up(time);
             }
             Delivery::Gap(Gap::Late { count, .. }) => {
                 Item { history, count, ..Item::new(Kind::LateGap) }
@@ -340,18 +376,22 @@ impl Inbox {
     }
 
     /// The results of the showdowns that end at `time`, in the order of their calls, and then the wake-up.
-    fn next_at_wake_up(&mut self, time: Duration) -> Option<Filled> {
-        let showdowns = self.wake_ups.entry(time).or_default();
-        while let Some((tag, call)) = showdowns.front_mut() {
-            let tagged = |(item, data)| (Item { tag: *tag, ..item }, data);
-            self.results.extend(describe_showdown(call.try_take()?).into_iter().map(tagged));
-            showdowns.pop_front();
+    fn next_at_wake_up(&mut self, time: Duration) -> Result<Option<Filled>, Stopped> {
+        while let Some(open) = self.wake_ups.entry(time).or_default().front_mut() {
+            let (tag, Some(result)) = (open.tag, open.call.try_take()) else { return Ok(None) };
+            self.wake_ups.entry(time).or_default().pop_front();
+            if matches!(result, Err(ShowdownError::Stopped(_))) {
+                self.end_if_stopped();
+            }
+            self.cut_short.clone().map_or(Ok(()), Err)?;
+            let tagged = |(item, data)| (Item { tag, ..item }, data);
+            self.results.extend(describe_showdown(result).into_iter().map(tagged));
         }
-        self.results.pop_front().or_else(|| {
+        Ok(self.results.pop_front().or_else(|| {
             self.wake_ups.remove(&time);
             self.woken = None;
             Some((Item { time_ms: millis(time), ..Item::new(Kind::Time) }, Bytes::new()))
-        })
+        }))
     }
 
     fn new_state(&mut self) -> Option<Filled> {

@@ -3,6 +3,7 @@
 #define _POSIX_C_SOURCE 199309L
 #include <assert.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <time.h>
 
@@ -189,6 +190,65 @@ static void a_game_has_rules_players_a_clock_and_sealed_bids(void) {
   murmuration_free(peer);
 }
 
+// Polls until an error, and requires that nothing came but states.
+static MurmurationCode only_states(MurmurationPeer *peer) {
+  for (MurmurationItem item;; nap()) {
+    MurmurationCode code = murmuration_poll(peer, &item);
+    if (code < 0) return code;
+    assert(code == MURMURATION_CODE_EMPTY || item.kind == MURMURATION_KIND_STATE);
+  }
+}
+
+static MurmurationPeer *start_alone(const char *folder) {
+  static const MurmurationWorldSettings settings = {.round_ms = 20};
+  return start_live((MurmurationOptions){
+      .data_dir = folder, .listen = "127.0.0.1:0", .host = &settings, .no_port_mapping = true,
+      .search_lan = MURMURATION_CHOICE_OFF});
+}
+
+static void a_showdown_that_a_stop_cuts_short_ends_the_stream(void) {
+  MurmurationPeer *peer = start_alone("late");
+  MurmurationStatus status;
+  murmuration_publish(peer, (const uint8_t *)"roll", 4, NULL, 1);
+  MurmurationItem roll = next(peer, MURMURATION_KIND_EVENT);
+  next(peer, MURMURATION_KIND_ACCEPTED);
+  MurmurationShowdown die = {
+      .name = "die", .after = 1, .commit_by_ms = roll.time_ms + 200, .reveal_by_ms = roll.time_ms + 400};
+  while (!murmuration_status(peer, &status) && status.time_ms <= die.reveal_by_ms) nap();
+  murmuration_publish(peer, (const uint8_t *)"later", 5, NULL, 2);
+  while (!murmuration_status(peer, &status) && status.position < 2) nap();
+  murmuration_leave(peer);
+
+  murmuration_commit_reveal(peer, &die, NULL, 0, 3);
+  MurmurationItem item;
+  for (MurmurationCode code; (code = murmuration_poll(peer, &item)) != MURMURATION_CODE_STOPPED; nap())
+    assert(code == MURMURATION_CODE_EMPTY || item.kind == MURMURATION_KIND_STATE || item.tag == 2);
+  assert(only_states(peer) == MURMURATION_CODE_STOPPED);
+  murmuration_free(peer);
+}
+
+static void a_load_that_fails_is_reported_although_a_state_waits(void) {
+  MurmurationPeer *peer = start_alone("unread");
+  murmuration_publish(peer, (const uint8_t *)"one", 3, NULL, 1);
+  next(peer, MURMURATION_KIND_EVENT);
+  murmuration_put_snapshot(peer, 1, (const uint8_t *)"state", 5, 2);
+  next(peer, MURMURATION_KIND_SAVED);
+  murmuration_leave(peer);
+  murmuration_free(peer);
+
+  peer = start_alone("unread");
+  assert(!system("for it in unread/snapshots/*; do rm $it && mkdir $it; done"));
+  murmuration_load_snapshot(peer, 0);
+  for (int naps = 0; naps < 100; naps++) nap();
+  assert(only_states(peer) == MURMURATION_CODE_STOPPED);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_DISK);
+
+  murmuration_leave(peer);
+  murmuration_load_snapshot(peer, 0);
+  for (int polls = 0; polls < 2; polls++) assert(only_states(peer) == MURMURATION_CODE_STOPPED);
+  murmuration_free(peer);
+}
+
 static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   MurmurationWorldSettings settings = {.voters = "host", .round_ms = 20, .epoch_rounds = 64, .has_liars_percent = true};
   MurmurationOptions options = {.data_dir = "host", .listen = "127.0.0.1:0", .advertise = "127.0.0.9:9"};
@@ -228,9 +288,23 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   murmuration_free(host);
 }
 
+static MurmurationPeer *outlives_main;
+
+static void known_issue_a_poll_works_after_main(void) {
+  MurmurationItem item;
+  MurmurationCode code;
+  murmuration_publish(outlives_main, (const uint8_t *)"bye", 3, NULL, 1);
+  for (int naps = 0; (code = murmuration_poll(outlives_main, &item)) >= 0 && naps < 4000; naps++) nap();
+  assert(code == MURMURATION_CODE_BUG);
+  assert(murmuration_leave(outlives_main) == MURMURATION_CODE_OK);
+  murmuration_free(outlives_main);
+}
+
 int main(void) {
   a_host_has_settings_and_a_guest_hears_of_its_states();
   a_game_has_rules_players_a_clock_and_sealed_bids();
+  a_showdown_that_a_stop_cuts_short_ends_the_stream();
+  a_load_that_fails_is_reported_although_a_state_waits();
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};
   assert(murmuration_world_new(options.world_file) == MURMURATION_CODE_OK);
@@ -247,4 +321,7 @@ int main(void) {
   the_stream_follows_on_from_a_snapshot(peer);
   the_owner_goes_on_without_a_friend(peer);
   a_game_whose_history_is_given_up_is_told(peer, options);
+
+  outlives_main = start_alone("exit");
+  atexit(known_issue_a_poll_works_after_main);
 }

@@ -1,0 +1,13 @@
+# 3081. A migration's rehearsal was stricter than the migration
+
+**Found by** an independent model that tested the Node.js package, on two real peers.
+
+**How it showed.** A migration called `hero.hasOwnProperty("bag")`, and then stored and changed a constant. The owner had 20 gold and the guest 15, and the owner's state was sealed. `Object.freeze(old)` did the same.
+
+**Cause.** [The rehearsal](2620-a-rehearsal-that-ended-at-a-clone.md) gave out the old state behind the proxies of a running state, which inherit nothing and refuse what a snapshot cannot hold. It ended at the first such error, before it had seen the constant. The migration proper gets plain data, and went on.
+
+**Fix.** The rehearsal has proxies of its own, which do what plain data does and only note what is stored.
+
+**An option that was dropped.** A migration could fail whenever its rehearsal does. That would be alike at all players, but would break every migration that uses `v8.serialize`, also those with no constant.
+
+**Test.** "a constant that a migration stores and then changes…" in [`state.test.ts`](../bindings/node/test/state.test.ts) has nine more cases.
