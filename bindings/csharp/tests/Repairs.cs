@@ -1,7 +1,8 @@
-// A game that polls its peer while its session repairs that. Run it in an empty directory.
+// A game that polls its peer, or leaves, while its session repairs that. Run it in an empty directory.
 
 using System;
 using System.Collections.Generic;
+using System.IO;
 using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
@@ -14,6 +15,14 @@ static class Repairs
 
     static void Main()
     {
+        WithAnOverruledPeer("poll", PollAcrossTheRepair);
+        WithAnOverruledPeer("leave", LeaveDuringTheRepair);
+        Console.WriteLine("Repairs work in C#.");
+    }
+
+    static void WithAnOverruledPeer(string folder, Action<Peer> test)
+    {
+        Directory.SetCurrentDirectory(Directory.CreateDirectory(folder).FullName);
         var host = new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20 } };
         var guest = new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0" };
         using (var ann = new Peer(host))
@@ -32,9 +41,22 @@ static class Repairs
         {
             GoOnAlone(ann, "second");
             guest.Ticket = ann.Ticket;
-            using (var bob = new Peer(guest)) PollAcrossTheRepair(bob);
+            using (var bob = new Peer(guest)) test(bob);
         }
-        Console.WriteLine("Repairs work in C#.");
+        Directory.SetCurrentDirectory("..");
+    }
+
+    static void LeaveDuringTheRepair(Peer peer)
+    {
+        using (var game = new Session<Idle>(peer))
+        {
+            Until(() => game.Update().Any(it => it.Cause == "recovery"));
+            try { peer.LeaveAsync().GetAwaiter().GetResult(); }
+            catch (StoppedException) { } // the world was not told
+            try { Until(() => game.Update() != null && game.IsReady); }
+            catch (StoppedException) when (peer.Status.State == State.Stopped) { return; }
+            throw new Exception("Broken: a peer that has left stays stopped");
+        }
     }
 
     static void PollAcrossTheRepair(Peer peer)

@@ -168,12 +168,6 @@ export class Peer implements AsyncDisposable {
     internals = (peer) => ({ call: peer.#call, isEnding: peer.#ending });
   }
 
-  /** Whether the peer runs, once its session has ended any repair that is under way. */
-  async #isRunning(): Promise<boolean> {
-    const { ok } = await this.#call({ call: "next_state" });
-    return ok !== null && ok.state !== "stopped";
-  }
-
   /** Resolves once the log is recovered. The peer then joins by itself. An aborted start leaves no peer running. */
   static async start({ signal, host, ...rest }: PeerOptions): Promise<Peer> {
     signal?.throwIfAborted();
@@ -368,8 +362,7 @@ export class Peer implements AsyncDisposable {
   /** Stops at once, without telling the world, and frees the port and directory. */
   async stop(): Promise<void> {
     this.#ending = true;
-    do await this.#call({ call: "stop" });
-    while (await this.#isRunning());
+    await this.#call({ call: "stop" });
   }
 }
 

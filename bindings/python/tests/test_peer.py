@@ -248,6 +248,43 @@ def test_a_peers_states_go_on_when_its_session_repairs_it(tmp_path: Path) -> Non
     assert "live" in seen and seen.index("stopped") == len(seen) - 1
 
 
+@pytest.mark.parametrize("how", ["stop", "__exit__", "the session's __exit__"])
+@pytest.mark.parametrize("updates", [0, 1])
+def test_a_peer_that_is_stopped_during_its_repair_stays_stopped(
+    tmp_path: Path, how: str, updates: int
+) -> None:
+    ann, bob, _ = overruled(tmp_path)
+    wait_until(lambda: bob.status().state == "diverged")
+    game = Session(bob, Game)
+    wait_until(lambda: any(it.cause == "recovery" for it in game.update()))
+    for _update in range(updates):  # it begins the next run, which the session has yet to pass on
+        wait_until(lambda: bob.status().state == "stopped")
+        game.update()
+        time.sleep(0.5)
+    getattr(game if "session" in how else bob, how.split()[-1])()
+    repair(tmp_path / "bob")  # the folder is free
+    states = bob.states()
+    reader = threading.Thread(target=lambda: [*states], daemon=True)
+    reader.start()
+    reader.join(20)
+    has_ended = not reader.is_alive()
+    with pytest.raises(Stopped):
+        game.wait_until(lambda: game.is_ready, 120)
+    assert bob.status().state == "stopped" and has_ended
+    ann.stop()
+
+
+def test_a_session_that_closes_during_its_repair_leaves_its_peer_running(tmp_path: Path) -> None:
+    ann, bob, _ = overruled(tmp_path)
+    wait_until(lambda: bob.status().state == "diverged")
+    game = Session(bob, Game)
+    wait_until(lambda: any(it.cause == "recovery" for it in game.update()))
+    game.close()
+    bob.wait_until_live(120)
+    bob.stop()
+    ann.stop()
+
+
 def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_path: Path) -> None:
     peer, bob, read = overruled(tmp_path)
     with pytest.raises(GivenUp, match="repair") as told:

@@ -175,8 +175,10 @@ impl Bridge {
                 node?.resume();
                 ready(ok(())).boxed()
             }
-            Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
-            Request::Stop => node?.stop().map(ok).boxed(),
+            Request::Leave => {
+                self.session.end_peer(&node?, Node::leave).map(|left| ok(left?)).boxed()
+            }
+            Request::Stop => self.session.end_peer(&node?, Node::stop).map(ok).boxed(),
             Request::Stopped => {
                 let (mut node, place) = (node?, self.node.clone());
                 let session = Arc::downgrade(&self.session);

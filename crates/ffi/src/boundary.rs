@@ -4,8 +4,12 @@ use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::ptr::NonNull;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
 
 use murmuration::{Coded, ErrorCode, Stopped};
 
@@ -50,6 +54,25 @@ pub fn guard(body: impl FnOnce() -> Result<Code, Failure>) -> Code {
         let _ = LAST_ERROR.try_with(|last| last.replace((error, c_string(&message))));
         code
     })
+}
+
+/// Waits on this thread. The usual executors need thread-local values, which are gone when `atexit` frees a peer.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    struct Unpark(Thread);
+
+    impl Wake for Unpark {
+        fn wake(self: Arc<Self>) {
+            self.0.unpark();
+        }
+    }
+
+    let (mut future, waker) = (pin!(future), Waker::from(Arc::new(Unpark(thread::current()))));
+    loop {
+        match future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Ready(result) => return result,
+            Poll::Pending => thread::park(),
+        }
+    }
 }
 
 pub fn c_string(text: &str) -> CString {

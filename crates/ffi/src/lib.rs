@@ -15,7 +15,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{ErrorCode, OwnerKey, PeerId, Position, Stopped, World, WorldFile};
+use murmuration::{ErrorCode, Node, OwnerKey, PeerId, Position, Stopped, World, WorldFile};
 use murmuration_game::GameError;
 use murmuration_game::shell::Slot;
 use peer::Peer;
@@ -363,7 +363,7 @@ pub unsafe extern "C" fn murmuration_set_roots(
 pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
     guard(|| {
         let peer = unsafe { required(peer, "peer")?.as_ref() };
-        peer.node().leave().wait().map_err(Failure::stopped)?;
+        peer.end(Node::leave).map_err(Failure::stopped)?;
         Ok(Code::Ok)
     })
 }
@@ -373,7 +373,7 @@ pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_stop(peer: *mut Peer) -> Code {
     guard(|| {
-        unsafe { required(peer, "peer")?.as_ref() }.node().stop().wait();
+        unsafe { required(peer, "peer")?.as_ref() }.end(Node::stop);
         Ok(Code::Ok)
     })
 }
@@ -416,7 +416,7 @@ pub unsafe extern "C" fn murmuration_game(
 pub unsafe extern "C" fn murmuration_free(peer: *mut Peer) {
     guard(|| {
         if !peer.is_null() {
-            unsafe { Box::from_raw(peer) }.node().stop().wait();
+            unsafe { Box::from_raw(peer) }.end(Node::stop);
         }
         Ok(Code::Ok)
     });

@@ -14,7 +14,7 @@ use murmuration::{
 use murmuration_game::GameError;
 use murmuration_game::shell::{Shell, Slot};
 
-use crate::boundary::Failure;
+use crate::boundary::{Failure, block_on};
 use crate::types::{Item, Kind, c_text};
 
 /// An item, and what its `data` will point to.
@@ -89,6 +89,11 @@ impl Peer {
 
     pub(crate) fn node(&self) -> Node {
         self.node.lock().ok().and_then(|it| it.clone()).expect("a peer has a node")
+    }
+
+    /// Waits for it to stop or leave, even if its session is repairing it.
+    pub(crate) fn end<T>(&self, how: fn(&Node) -> Pending<T>) -> T {
+        block_on(self.session.end_peer(&self.node(), how))
     }
 
     pub(crate) fn game(

@@ -23,7 +23,7 @@ use crate::outbox::Outbox;
 use crate::player::{Player, Secrets};
 use crate::record::TimerId;
 use crate::replica::{first_version, migration_failed};
-use crate::restore::{self, Found, Saver};
+use crate::restore::{self, Found, Restarts, Saver};
 use crate::sender::{Sender, pass_on_bans};
 use crate::signal::Signal;
 use crate::tentative::Guesses;
@@ -44,6 +44,7 @@ pub(crate) struct Engine {
     pub signal: Arc<Signal>,
     /// It sets this before it stops its peer for a repair. Whoever passes on the new peer clears it.
     pub is_repairing: tokio::sync::watch::Sender<bool>,
+    pub restarts: Arc<Restarts>,
     waker: Waker,
     source: Source,
     saver: Saver,
@@ -110,6 +111,7 @@ impl Engine {
             has_entered: false,
             ended: None,
             is_repairing: Default::default(),
+            restarts: Arc::default(),
             waker: signal.clone().into(),
             signal,
             node,
@@ -519,7 +521,7 @@ impl Engine {
                 (self.states, self.goal) = (stream::pending().boxed(), None);
                 self.wait(Wait::Recovery, GOING_BACK.into());
                 self.is_repairing.send_replace(true);
-                self.restore(restore::repair(node));
+                self.restore(restore::repair(node, self.restarts.clone()));
             }
             GameError::Stopped(
                 Stopped::GivenUp(GivenUp { needs_repair: false, .. })
@@ -530,6 +532,15 @@ impl Engine {
                 self.restore(Delay::new(restore::ASK_AGAIN).then(|()| restore::newest(node)));
             }
             error => (self.ended, self.sender) = (Some(error), None),
+        }
+    }
+
+    /// Blocks until a repair that is under way has started the peer again. That takes only the disk.
+    pub fn finish_repair(&mut self) {
+        let is_repairing = *self.is_repairing.borrow();
+        if let (true, Source::Restoring(repair)) = (is_repairing, &mut self.source) {
+            _ = futures_executor::block_on(repair)
+                .inspect_err(|error| tracing::warn!(%error, "the peer stays stopped"));
         }
     }
 

@@ -1,7 +1,8 @@
 //! Storing snapshots, and getting a state back: at the start, and after a gap, a desync or a recovery.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -58,19 +59,42 @@ pub(crate) async fn skip_version(
     Err(GameError::NeedsOlderRules(version))
 }
 
+/// The runs of a peer that its sessions have begun. A program that stops the peer finds the newest here.
+#[derive(Default)]
+pub(crate) struct Restarts {
+    are_forbidden: AtomicBool,
+    /// It is locked while the folder is repaired and the next run begins.
+    newest: Mutex<Option<Node>>,
+}
+
+impl Restarts {
+    pub fn forbid(&self) {
+        self.are_forbidden.store(true, Ordering::SeqCst);
+    }
+
+    /// Blocks for the disk if a run is just beginning. No other begins while the guard is held.
+    pub fn newest(&self) -> MutexGuard<'_, Option<Node>> {
+        self.newest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 /// Stops a peer whose events were given up, drops those from its folder, and starts it again.
-pub(crate) async fn repair(node: Node) -> Result<Found, GameError> {
+pub(crate) async fn repair(node: Node, restarts: Arc<Restarts>) -> Result<Found, GameError> {
     let options = node.options_after_repair();
     node.stop().await;
     let (reply, restarted) = oneshot::channel();
-    let restart = move || {
-        reply
-            .send(murmuration::repair(&options.data_dir).and_then(|_| Node::start(options)))
-            .is_ok()
-    };
     let failed = |error| GameError::Restart(Arc::new(error));
+    let restart = move || {
+        let mut newest = restarts.newest();
+        if reply.is_closed() || restarts.are_forbidden.load(Ordering::SeqCst) {
+            _ = reply.send(Err(Stopped::Shutdown.into()));
+            return;
+        }
+        let started = murmuration::repair(&options.data_dir).and_then(|_| Node::start(options));
+        _ = reply.send(started.inspect(|it| *newest = Some(it.clone())).map_err(failed));
+    };
     std::thread::Builder::new().spawn(restart).map_err(|it| failed(StartError::Thread(it)))?;
-    restarted.await.map_err(|_| Stopped::Panicked)?.map(Found::Peer).map_err(failed)
+    restarted.await.map_err(|_| Stopped::Panicked)?.map(Found::Peer)
 }
 
 /// Hands snapshots to the peer one at a time, so that they are stored in order.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_util::future::OptionFuture;
-use murmuration::{Node, OwnerKey, Stopped};
+use murmuration::{Node, OwnerKey, Pending, Stopped};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -12,6 +12,7 @@ use super::report::Update;
 use super::{Opening, Request, Shell, bytes, check_script, parse};
 use crate::context::millis;
 use crate::engine::Engine;
+use crate::restore::Restarts;
 use crate::signal::Signal;
 use crate::{GameError, MoveId};
 
@@ -20,7 +21,8 @@ use crate::{GameError, MoveId};
 pub struct Slot {
     table: Mutex<Option<Table>>,
     signal: Mutex<Option<Arc<Signal>>>,
-    is_repairing: Mutex<Option<watch::Receiver<bool>>>,
+    is_repairing: Mutex<Option<watch::Sender<bool>>>,
+    restarts: Arc<Restarts>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -37,7 +39,7 @@ impl Slot {
     /// | `close` | | |
     /// | `check` | The versions and a script | The `outcomes` and the `digest` |
     ///
-    /// A session that has repaired its peer puts the new one in `node`.
+    /// A session that has repaired its peer puts the new one in `node`. `close` first finishes a repair, which waits for the disk.
     pub fn call(
         &self,
         node: &Mutex<Option<Node>>,
@@ -54,11 +56,12 @@ impl Slot {
             "open" => {
                 let opening: Opening = parse(request)?;
                 let (topic, topics) = opening.topics()?;
-                let engine =
+                let mut engine =
                     Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?, topic, topics)?;
+                engine.restarts = self.restarts.clone();
                 let (signal, answer) =
                     (engine.signal.clone(), json!([engine.player.account, engine.unsettled()]));
-                *lock(&self.is_repairing) = Some(engine.is_repairing.subscribe());
+                *lock(&self.is_repairing) = Some(engine.is_repairing.clone());
                 *table = Some(Table { engine, versions: [opening.0, opening.1], second: None });
                 *lock(&self.signal) = Some(signal);
                 Ok(answer.to_string())
@@ -76,6 +79,11 @@ impl Slot {
                 answer
             }
             "close" => {
+                table.iter_mut().for_each(|it| it.engine.finish_repair());
+                let newest = self.restarts.newest();
+                if newest.is_some() {
+                    lock(node).clone_from(&newest);
+                }
                 (*table, *lock(&self.signal), *lock(&self.is_repairing)) = (None, None, None);
                 Ok("null".into())
             }
@@ -88,6 +96,28 @@ impl Slot {
         OptionFuture::from(lock(&self.signal).as_ref().map(|it| it.changed(seen)))
     }
 
+    /// Has the peer stop or leave, by calling `end` at once, and keeps the session from starting it again.
+    ///
+    /// If a repair is just beginning the next run, the future blocks for the disk, and then ends that run too.
+    pub fn end_peer<T>(
+        &self,
+        node: &Node,
+        end: fn(&Node) -> Pending<T>,
+    ) -> impl Future<Output = T> + use<T> {
+        self.restarts.forbid();
+        let (ending, restarts) = (end(node), self.restarts.clone());
+        let is_repairing = lock(&self.is_repairing).clone();
+        async move {
+            let ended = ending.await;
+            let newest = restarts.newest().clone();
+            let ended = OptionFuture::from(newest.as_ref().map(end)).await.unwrap_or(ended);
+            if let Some(is_repairing) = is_repairing {
+                is_repairing.send_replace(false);
+            }
+            ended
+        }
+    }
+
     /// Whether the session has stopped its peer, to start it again. It is `None` without a session.
     pub fn is_repairing(&self) -> Option<bool> {
         lock(&self.is_repairing).as_ref().map(|it| *it.borrow())
@@ -95,7 +125,7 @@ impl Slot {
 
     /// Ends once no repair is under way.
     pub fn repaired(&self) -> impl Future<Output = ()> + use<> {
-        let is_repairing = lock(&self.is_repairing).clone();
+        let is_repairing = lock(&self.is_repairing).as_ref().map(watch::Sender::subscribe);
         async move {
             if let Some(mut is_repairing) = is_repairing {
                 _ = is_repairing.wait_for(|it| !it).await;
