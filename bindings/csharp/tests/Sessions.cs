@@ -48,6 +48,15 @@ class Bank2 : Game
     public override void Migrate(Context ctx, Game old) => Total = ((Bank)old).Paid.Values.Sum(it => it.Coins);
 }
 
+class Sale : Game
+{
+    public Payment? Best;
+
+    [Move] public void Open(Context ctx) => ctx.Showdown("lot", 3000, 3000, null, nameof(Close));
+
+    void Close(Context ctx) => Best = ctx.Revealed(new Payment()).Values.FirstOrDefault();
+}
+
 class Careless : Game
 {
     public List<int> Numbers = new List<int>();
@@ -66,6 +75,7 @@ static class Sessions
         Fails(() => new GameScript().Play(Ann, "Misbehave", Fault.Dice).CheckDeterminism<Bank>(), "not deterministic");
         Fails(() => new GameScript().CheckDeterminism<Careless>(), "Numbers cannot be");
         MovesArePredictedAndOutlastCrashesAndAPatchStopsAnOldGame();
+        ABidWithAnUnsetStringAndASecondSessionAreRefused();
         Console.WriteLine("Sessions work in C#.");
     }
 
@@ -114,6 +124,22 @@ static class Sessions
         Fails(() => Until(() => bob.Update() == null), "update the game");
         ann.Peer.Dispose();
         bob.Peer.Dispose();
+    }
+
+    static void ABidWithAnUnsetStringAndASecondSessionAreRefused()
+    {
+        using (var peer = new Peer(new PeerOptions { DataDir = "cy", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20 } }))
+        {
+            var game = new Session<Sale>(peer);
+            Fails(() => new Session<Sale>(peer), "has a session already");
+            var opened = game.Play("Open");
+            Until(() => game.Update() != null && opened.IsCompleted);
+            Fails(() => game.Commit("lot", new Payment { Coins = 7 }), "Note is null");
+            Fails(() => game.Commit("lot", new { Inner = (Payment?)new Payment() }), "Inner.Note is null");
+            game.Commit("lot", Of(70));
+            Until(() => game.Update() != null && game.State.Best != null);
+            Check(game.State.Best.Equals(Of(70)), "the mended bid counts");
+        }
     }
 
     static Payment Of(int coins) => new Payment { Note = Note, Coins = coins };

@@ -3,6 +3,7 @@
 using System;
 using System.CodeDom.Compiler;
 using System.Collections;
+using System.Collections.Generic;
 using System.Diagnostics;
 using System.Globalization;
 using System.Linq;
@@ -42,6 +43,27 @@ class Market : Trading
     }
 }
 
+interface IRange<T>
+{
+    T Low { get; set; }
+    T High { get; set; }
+}
+
+struct Limits : IRange<int>
+{
+    int IRange<int>.Low { get; set; }
+    int IRange<int>.High { get; set; }
+}
+
+class Limited : Game
+{
+    public Limits Limits;
+
+    [Move] public void Set(Context ctx, Limits limits) => ctx.After(1, nameof(Keep), limits);
+
+    void Keep(Context ctx, Limits limits) => Limits = limits;
+}
+
 static class States
 {
     const BindingFlags Hidden = BindingFlags.NonPublic | BindingFlags.Instance | BindingFlags.Static;
@@ -53,7 +75,9 @@ static class States
         if (arguments.Length > 0) Environment.Exit(IsADeepRuleTaken(int.Parse(arguments[0])) ? 0 : 1);
         GeneratedGamesEndAlikeInEveryCopy();
         WhatCannotBeStoredIsRefusedWhereTheGameIsDefined();
+        ARuleThatWouldNotRunToItsEndIsRefused();
         ASnapshotThatRelease427adc4fWroteLoadsAndHasTheSameBytes();
+        AStructsFieldsOfOneNameStayApart();
         Check(new GameScript().Play(Ann, "TellALoop").CheckDeterminism<Market>().Outcomes[0].Ok == false, "a value that contains itself is refused");
         NeitherTheScreenNorAHandlerHarmsASession();
         known_issue_ARuleNestsAsDeeplyOnOneThreadAsOnAnother();
@@ -138,13 +162,52 @@ static class States
         Fails(() => Digest(new GameScript(), games.Single(it => it.Namespace == "B")), "a new Table for Mine");
     }
 
+    static void ARuleThatWouldNotRunToItsEndIsRefused()
+    {
+        var rules = new Dictionary<string, string>
+        {
+            ["Buy"] = "[Move] async Task Buy(Context ctx) { await Task.Yield(); }",
+            ["Sell"] = "[Move] async void Sell(Context ctx) { await Task.Yield(); }",
+            ["Swap"] = "[Move] Task Swap(Context ctx) => Later(); async Task Later() { await Task.Yield(); }",
+            ["Walk"] = "[Move] IEnumerator Walk(Context ctx) { yield break; }",
+            ["Joined"] = "public override async void Joined(Context ctx) { await Task.Yield(); }",
+            ["Migrate"] = "public override async void Migrate(Context ctx, Game old) { await Task.Yield(); }",
+            ["Ring"] = "async void Ring(Context ctx) { await Task.Yield(); }",
+            ["Fade"] = "public override void Start(Context ctx) => ctx.After(1, nameof(Fade)); IEnumerable Fade(Context ctx) { yield break; }",
+            ["Sound"] = "[Move] IEnumerable Sum(Context ctx) => Near(ctx).Cast<int>().ToList(); IEnumerable Near(Context ctx) { yield return 1; }",
+        };
+        Type[] games = Compile("using System.Threading.Tasks;" + string.Concat(rules.Select(it => $"namespace {it.Key} {{ class Newest : Game {{ {it.Value} }} }}")));
+        foreach (Type game in games)
+            if (game.Namespace == "Sound") Digest(new GameScript().Play(Ann, "Sum"), game);
+            else Fails(() => Digest(new GameScript(), game), $"{game.Namespace} must run to its end");
+    }
+
+    static Func<string, object> ShellOf(Type game)
+    {
+        Type shellType = Package.GetType("Murmuration.Games.Shell");
+        object shell = shellType.GetConstructors(Hidden).Single(it => !it.IsStatic).Invoke(new object[] { game });
+        MethodInfo read = Package.GetType("Murmuration.Games.Json").GetMethod("Read", Hidden, null, new[] { typeof(string) }, null);
+        return order => shellType.GetMethod("Obey", Hidden).Invoke(shell, new[] { read.Invoke(null, new object[] { order }) });
+    }
+
+    static void AStructsFieldsOfOneNameStayApart()
+    {
+        IRange<int> range = new Limits();
+        range.Low = 1;
+        range.High = 9;
+        range = new GameScript().Play(Ann, "Set", range).Wait(5).CheckDeterminism<Limited>().State.Limits;
+        Check(range.Low == 1 && range.High == 9, "a move, a timer and a snapshot keep both fields");
+
+        const string Of427adc4f = @"{""Limits"":{""IRange<int"":9,""IRange<int"":1}}";
+        Func<string, object> obey = ShellOf(typeof(Limited));
+        obey($@"[""load"", 0, 1, {Of427adc4f}]");
+        Check(obey(@"[""save""]").Equals(Of427adc4f), "the snapshot loads whole, and keeps its bytes");
+    }
+
     static void ASnapshotThatRelease427adc4fWroteLoadsAndHasTheSameBytes()
     {
         const string Pinned = @"{""Shown"":0,""Offers"":[""\u00e90"",null],""nextId"":0,""nextId"":1}";
-        Type shellType = Package.GetType("Murmuration.Games.Shell");
-        object shell = shellType.GetConstructors(Hidden).Single(it => !it.IsStatic).Invoke(new object[] { typeof(Market) });
-        MethodInfo read = Package.GetType("Murmuration.Games.Json").GetMethod("Read", Hidden, null, new[] { typeof(string) }, null);
-        Func<string, object> obey = order => shellType.GetMethod("Obey", Hidden).Invoke(shell, new[] { read.Invoke(null, new object[] { order }) });
+        Func<string, object> obey = ShellOf(typeof(Market));
         obey(@"[""run"", 0, ""move"", [""Offer"", ""é""], []]");
         Check(obey(@"[""save""]").Equals(Pinned), "a snapshot has the pinned bytes");
         obey($@"[""load"", 0, 1, {Pinned}]");

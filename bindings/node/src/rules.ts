@@ -85,10 +85,19 @@ function wholeMs(ms: number): number {
   return Math.floor(ms);
 }
 
+const unending = (rule: string) =>
+  new TypeError(`${rule} must run to its end at once, so it cannot be async or a generator; use \`ctx.after\` to go on later`);
+
+/** Only async functions and generators have such a tag. */
+function requireEnding(game: GameClass, rule: string): void {
+  if (game.prototype[rule]?.[Symbol.toStringTag]) throw unending(rule);
+}
+
+/** A plain function can still return a promise, as an async one does once it is compiled for an older engine. */
 function requireEnded(result: unknown): void {
   if (!(result instanceof Promise)) return;
   result.catch(() => {});
-  throw new TypeError("a rule runs to its end at once; use `ctx.after` to go on later");
+  throw unending("a rule");
 }
 
 /** Text with no half of a surrogate pair. */
@@ -115,6 +124,7 @@ export class Shell {
         const isSound = typeof game.prototype[name] === "function" && types.every((it) => Object.hasOwn(TYPES, it));
         if (!isSound) throw new TypeError(`the move ${name} needs a method, and types among ${Object.keys(TYPES)}`);
       }
+      for (const name of [...Object.keys(game.moves), "start", "joined", "left", "migrate"]) requireEnding(game, name);
       adoptState(new game()); // a later version's mistakes must not wait for its activation
       this.classes.set(version, game);
     }
@@ -182,6 +192,7 @@ function context(game: GameClass, topic: string | null, facts: any[], asked: Rec
     if (typeof rule !== "string" || typeof game.prototype[rule] !== "function") {
       throw new TypeError("a timer takes the name of a method of the game");
     }
+    requireEnding(game, rule);
     asked.timers.push([wish, [rule, ...adopt(args)]]);
   };
   return {

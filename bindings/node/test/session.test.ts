@@ -88,6 +88,23 @@ test("a move that is illegal, malformed or throws changes nothing", () => {
   assert.throws(() => state.paid[ANN].push(2), /only a rule/);
 });
 
+test("a rule that would not run to its end is refused", () => {
+  for (const rule of [async () => {}, function* () {}, async function* () {}]) {
+    for (const name of ["buy", "start", "joined", "left", "migrate", "ring"]) {
+      class Lazy extends Game {
+        static moves = { buy: [] };
+        buy() {}
+        ring() {}
+        start(ctx: Context) {
+          ctx.after(1, "ring");
+        }
+      }
+      Object.assign(Lazy.prototype, { [name]: rule });
+      assert.throws(() => checkDeterminism(Lazy, new Script()), new RegExp(`${name} must run to its end`));
+    }
+  }
+});
+
 test("the check runs timers and patches, and finds planted faults", () => {
   const odd = "this.paid.__proto__ = this.paid.constructor ?? this.paid[ctx.account]";
   const script = new Script().wait(10).play(ANN, "misbehave", odd).play(ANN, "pay", 1).activate().wait(5);

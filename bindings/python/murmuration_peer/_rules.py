@@ -53,10 +53,21 @@ class Illegal(Exception):
     """Raise it to refuse a move. Its reason is stored, so it must be the same at every peer."""
 
 
+def _require_ending(name: str, rule: Any) -> None:
+    """A decorator may run a generator to its end, but can hardly do so with a coroutine."""
+    if inspect.isgeneratorfunction(rule) or any(
+        inspect.iscoroutinefunction(it) or inspect.isasyncgenfunction(it)
+        for it in (rule, inspect.unwrap(rule))
+    ):
+        raise TypeError(
+            f"`{name}` must run to its end at once, so it cannot be async or a generator;"
+            " use `ctx.after` to go on later"
+        )
+
+
 def move(method: _F) -> _F:
     """Lets any player call a method. A call that does not fit its annotations is refused."""
-    if inspect.iscoroutinefunction(method) or inspect.isgeneratorfunction(method):
-        raise TypeError("a rule runs to its end at once; use `ctx.after` to go on later")
+    _require_ending(getattr(method, "__name__", "a move"), method)
     vars(method)["is_move"] = True
     return method
 
@@ -148,6 +159,7 @@ class Context:
         game = getattr(rule, "__self__", None)
         if not isinstance(game, Game) or getattr(game, rule.__name__, None) != rule:
             raise TypeError("a timer runs a method of the game, such as `self.close`")
+        _require_ending(rule.__name__, rule)
         self._timers.append((wish, [rule.__name__, *encode(list(arguments), type(game))]))
 
 
@@ -199,6 +211,8 @@ class Shell:
             self.classes[older.version] = older
         for game in self.classes.values():
             watch_if_bypassed(game)
+            for name in ("start", "joined", "left", "migrate"):
+                _require_ending(name, getattr(game, name))
         # A later version's mistakes must not wait for its activation.
         states = with_spare_stack(lambda: [*map(_new_state, self.classes.values())])
         self.versions = [min(self.classes), newest.version]

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import functools
 import heapq
 import json
 import random
@@ -114,6 +115,36 @@ def test_a_move_that_is_illegal_malformed_or_throws_changes_nothing() -> None:
     assert vars(checked.state) == {"purses": {ANN: Purse([1])}, "other": None}
     with pytest.raises(RuntimeError, match="only a rule"):
         checked.state.purses[ANN].paid.append(2)
+
+
+async def coroutine(self: Game, ctx: Context) -> None:
+    pass
+
+
+def generator(self: Game, ctx: Context) -> Any:
+    yield
+
+
+async def async_generator(self: Game, ctx: Context) -> Any:
+    yield
+
+
+@functools.wraps(coroutine)
+def wrapped(self: Game, ctx: Context) -> Any:
+    return coroutine(self, ctx)
+
+
+@pytest.mark.parametrize("rule", [coroutine, generator, async_generator, wrapped])
+def test_a_rule_that_would_not_run_to_its_end_is_refused(rule: Any) -> None:
+    name = rule.__name__
+    with pytest.raises(TypeError, match=f"`{name}` must run to its end"):
+        move(rule)
+    for hook in ("start", "joined", "left", "migrate"):
+        with pytest.raises(TypeError, match=f"`{hook}` must run to its end"):
+            check_determinism(type("Lazy", (Game,), {hook: rule}), Script())
+    timed = {name: rule, "start": lambda self, ctx: ctx.after(1, getattr(self, name))}
+    with pytest.raises(Refused, match=f"`{name}` must run to its end"):
+        check_determinism(type("Lazy", (Game,), timed), Script())
 
 
 def test_timers_and_patches_run_in_a_script() -> None:

@@ -7,6 +7,7 @@ namespace Murmuration.Games
     /// <summary>A game's whole state, in its fields, and its rules.</summary>
     /// <remarks>
     /// Each rule takes a <see cref="Context"/>, and may use nothing else: no clock, dice or static variable.
+    /// It runs to its end at once, so it is neither async nor an iterator.
     /// One that throws leaves the state as it was. Collections are kept in a <see cref="Table{TKey, TValue}"/>.
     /// </remarks>
     public abstract class Game
@@ -94,7 +95,7 @@ namespace Murmuration.Games
         /// <summary>Runs the game's method of that name after some world time.</summary>
         public void After(long ms, string rule, params object[] arguments) => SetTimer(new { after_ms = Delay(ms) }, rule, arguments);
 
-        /// <summary>Takes sealed bids or dice from the players with some keys, or from anyone if that is null, and then runs a rule.</summary>
+        /// <summary>Takes sealed bids or dice from the players with some keys, or from anyone if that is null or empty, and then runs a rule.</summary>
         public void Showdown(string name, long commitMs, long revealMs, string[] players, string rule, params object[] arguments)
         {
             players = players?.ToArray() ?? new string[0];
@@ -111,7 +112,7 @@ namespace Murmuration.Games
         void SetTimer(object wish, string rule, object[] arguments)
         {
             object[] call = RuleBook.Call(rule, arguments);
-            if (rules.Bind(Json.Read(Json.Write(call)), false) == null) throw new ArgumentException($"no method of the game fits {Json.Write(call)}");
+            rules.RequireTimer(call);
             Timers.Add(new[] { wish, call });
         }
     }

@@ -21,6 +21,22 @@ namespace Murmuration.Games
         internal sealed class Members : Dictionary<string, object>
         {
             internal readonly List<KeyValuePair<string, object>> InOrder = new List<KeyValuePair<string, object>>();
+
+            /// <summary>The values of some fields. Those that share a <see cref="Name"/> take its last members, in the order that they were written.</summary>
+            internal object[] Of(FieldInfo[] fields)
+            {
+                var left = new List<KeyValuePair<string, object>>(InOrder);
+                var values = new object[fields.Length];
+                for (int at = fields.Length - 1; at >= 0; at--)
+                {
+                    string name = Name(fields[at]);
+                    int found = left.FindLastIndex(it => it.Key == name);
+                    if (found < 0) throw new KeyNotFoundException($"a value lacks {name}");
+                    values[at] = left[found].Value;
+                    left.RemoveAt(found);
+                }
+                return values;
+            }
         }
 
         /// <summary>A value as it was when this was made.</summary>
@@ -60,6 +76,20 @@ namespace Murmuration.Games
             return Fields(type).Where(it => Fault(it.FieldType) != null).Select(it => $".{it.Name}{Fault(it.FieldType)}").FirstOrDefault();
         });
 
+        /// <summary>The path to a null string in a value that can be written, or else null.</summary>
+        internal static string NullText(object value)
+        {
+            if (value == null || value is IConvertible) return null;
+            if (value is IEnumerable && Fault(value.GetType()) != null) return null;
+            foreach (FieldInfo field in Fields(value.GetType()))
+            {
+                object part = field.GetValue(value);
+                string rest = part == null && field.FieldType == typeof(string) ? "" : NullText(part);
+                if (rest != null) return $".{Name(field)}{rest}";
+            }
+            return null;
+        }
+
         internal static string Write(object value) => Write(new StringBuilder(), value, 0).ToString();
 
         static StringBuilder Write(StringBuilder json, object value, int depth)
@@ -93,6 +123,7 @@ namespace Murmuration.Games
         }
 
         /// <summary>Compilers name the field of a property "&lt;Name&gt;", and then as they like.</summary>
+        /// <remarks>Fields may share a name: those of a class and its base, and the explicit properties of a generic interface.</remarks>
         internal static string Name(FieldInfo field) => field.Name[0] == '<' ? field.Name.Substring(1, field.Name.IndexOf('>') - 1) : field.Name;
 
         /// <summary>What <see cref="Read(string)"/> gave, as a value of a type. It throws if that does not fit.</summary>
@@ -104,10 +135,12 @@ namespace Murmuration.Games
             if (read?.GetType() == type) return read;
             if (read is long && type.IsEnum) return Enum.ToObject(type, As(Enum.GetUnderlyingType(type), read));
             if (read is long && IsWhole(type)) return Convert.ChangeType(read, type, Plain);
-            var members = read as Dictionary<string, object>;
+            var members = read as Members;
             if (members == null || !IsStruct(type)) throw new FormatException($"expected a {type.Name}");
             object value = Activator.CreateInstance(type);
-            foreach (FieldInfo field in Fields(type)) field.SetValue(value, As(field.FieldType, members[Name(field)], allowsNullText));
+            object[] values = members.Of(Fields(type));
+            int at = 0;
+            foreach (FieldInfo field in Fields(type)) field.SetValue(value, As(field.FieldType, values[at++], allowsNullText));
             return value;
         }
 

@@ -101,7 +101,14 @@ namespace Murmuration.Games
         }
 
         /// <summary>Commits this player to a secret value in the open showdown of that name.</summary>
-        public void Commit(string name, object value = null) => Ask("call", new { commit = new[] { name, value } });
+        /// <exception cref="ArgumentException">A string in the value is null. As in a move, no rule is given that.</exception>
+        public void Commit(string name, object value = null)
+        {
+            var written = new Json.Written(value);
+            string unset = Json.NullText(value);
+            if (unset != null) throw new ArgumentException($"value{unset} is null, and a player's strings may not be; use an empty one");
+            Ask("call", new { commit = new object[] { name, written } });
+        }
 
         /// <summary>Has the whole world play by this game's newest rules, given the path of the owner's key.</summary>
         public Task<Outcome> Activate(string ownerKey) => Post(new { activate = ownerKey });

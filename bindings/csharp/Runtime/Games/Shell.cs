@@ -3,6 +3,7 @@ using System.Collections.Generic;
 using System.Globalization;
 using System.Linq;
 using System.Reflection;
+using System.Runtime.CompilerServices;
 using System.Runtime.InteropServices;
 using System.Text;
 
@@ -37,8 +38,27 @@ namespace Murmuration.Games
             bool isKnown = methods.ContainsKey(method.Name);
             if (isRule ? isKnown && methods[method.Name].Item1.DeclaringType == method.DeclaringType : isMove)
                 throw new ArgumentException($"{method.Name} must take a Context first, and have no overload");
+            // An iterator that is no move may be another rule's helper, so it is refused only as a timer.
+            if (isRule && (IsAsync(method) || (isMove && IsIterator(method)))) throw Unending(method.Name);
             if (isMove) foreach (Type it in types.Skip(1)) Json.RequireValue(it, $"a parameter of {method.Name}");
             if (isRule && !isKnown) methods[method.Name] = Tuple.Create(method, types, isMove);
+        }
+
+        static bool IsAsync(MethodInfo method) =>
+            method.IsDefined(typeof(AsyncStateMachineAttribute), false) || method.ReturnType.GetMethod("GetAwaiter", Type.EmptyTypes) != null;
+
+        /// <summary>Mono's compiler does not mark an iterator, but names its class after it.</summary>
+        static bool IsIterator(MethodInfo method) => method.IsDefined(typeof(StateMachineAttribute), false) || (method.ReturnType.IsInterface
+            && method.DeclaringType.GetNestedTypes(BindingFlags.NonPublic).Any(it => it.Name.StartsWith($"<{method.Name}>c__Iterator", StringComparison.Ordinal)));
+
+        static ArgumentException Unending(string rule) =>
+            new ArgumentException($"{rule} must run to its end at once, so it cannot be async or an iterator; use ctx.After to go on later");
+
+        /// <summary>Throws unless a timer can make this call.</summary>
+        internal void RequireTimer(object[] call)
+        {
+            if (Bind(Json.Read(Json.Write(call)), false) == null) throw new ArgumentException($"no method of the game fits {Json.Write(call)}");
+            if (IsIterator(methods[(string)call[0]].Item1)) throw Unending((string)call[0]);
         }
 
         internal static object[] Call(string name, object[] arguments) => new object[] { name }.Concat(arguments).ToArray();
@@ -76,11 +96,11 @@ namespace Murmuration.Games
         internal Game Load(object saved)
         {
             Game game = Create();
-            // A class and its base may each have a field of one name. Those were saved in this same order.
-            var values = ((Json.Members)saved).InOrder.GroupBy(it => it.Key, it => it.Value).ToDictionary(it => it.Key, it => new Queue<object>(it));
+            object[] values = ((Json.Members)saved).Of(Json.Fields(type));
+            int at = 0;
             foreach (FieldInfo field in Json.Fields(type))
             {
-                object value = values[Json.Name(field)].Dequeue();
+                object value = values[at++];
                 if (typeof(ITable).IsAssignableFrom(field.FieldType)) ((ITable)field.GetValue(game)).Load((List<object>)value);
                 else field.SetValue(game, Json.As(field.FieldType, value));
             }
