@@ -6,6 +6,8 @@ game's records get descriptors only if its modules call that method outside a co
 
 from __future__ import annotations
 
+import dis
+import gc
 import sys
 from collections.abc import Iterable, Iterator
 from functools import cached_property
@@ -17,7 +19,9 @@ from ._changes import ABSENT, borrowers
 from ._names import is_library
 
 _BYPASSES = frozenset({"__setattr__", "__delattr__"})
-_HARMLESS_IN = _BYPASSES | {"__new__", "__init__", "__post_init__", "__setstate__"}
+_HARMLESS_IN = _BYPASSES | {"__new__", "__setstate__"}
+_CONSTRUCTORS = frozenset({"__init__", "__post_init__"})
+_PADDING = frozenset({"EXTENDED_ARG", "PUSH_NULL"})
 _INSTALLED = frozenset({"site-packages", "dist-packages"})
 
 watched: dict[type, set[str]] = {}
@@ -76,7 +80,10 @@ def watch_if_bypassed(game: type) -> None:
     methods = {id(object.__setattr__), id(object.__delattr__)}
     bypasses = _BYPASSES | {name for name, it in members if id(it) in methods}
     codes = [code for _, it in members for part in _entries(it) for code in _codes(part)]
-    found = [it for it in codes if it.co_name not in _HARMLESS_IN and bypasses & {*it.co_names}]
+    # A function holds its module's variables, wherever it is kept. This misses those of `gc.freeze`.
+    users = gc.get_referrers(*map(vars, modules.values()))
+    codes += [code for it in users if type(it) is FunctionType for code in _codes(it)]
+    found = [it for it in codes if bypasses & {*it.co_names} and not _is_harmless(it, bypasses)]
     # A field that no record has yet is named by a string in that code.
     names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
     for kind in kinds if found else ():
@@ -84,12 +91,29 @@ def watch_if_bypassed(game: type) -> None:
         watch_fields(kind, names)
 
 
+def _is_harmless(code: CodeType, bypasses: frozenset[str]) -> bool:
+    """Whether it bypasses only for its own object, while that is made or on behalf of a setter."""
+    if code.co_name not in _CONSTRUCTORS or "super" in code.co_names:
+        return code.co_name in _HARMLESS_IN | _CONSTRUCTORS
+    steps = [it for it in dis.get_instructions(code) if it.opname not in _PADDING]
+    for method, first, then in zip(steps, steps[1:], steps[2:], strict=False):
+        if method.opcode in dis.hasname and method.argval in bypasses:
+            # Python 3.13 loads two variables in one step.
+            name = first.argval[0] if type(first.argval) is tuple and first.argval else first.argval
+            if (name,) != code.co_varnames[:1] or then.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+                return False
+    return True
+
+
 def _modules(game: type) -> dict[str, Any]:
-    """The game's modules and those that they lead to, but no installed one without a record."""
+    """The game's modules and those that they lead to, but none of another installed package that
+    has no record."""
     homes = {it.__module__ for it in [*borrowers] if not is_library(it.__module__)}
     names, found = [it.__module__ for it in game.__mro__], {}
+    packages = {it.partition(".")[0] for it in names if not is_library(it)}
     for name in names:
-        if name not in found and name in sys.modules and (name in homes or _is_own(name)):
+        is_wanted = name in homes or name.partition(".")[0] in packages
+        if name not in found and name in sys.modules and (is_wanted or _is_own(name)):
             found[name] = sys.modules[name]
             for it in [*vars(found[name]).values()]:
                 if type(it) is ModuleType:
@@ -102,7 +126,10 @@ def _modules(game: type) -> dict[str, Any]:
 
 def _is_own(name: str) -> bool:
     module = sys.modules[name]
-    path = type(module) is ModuleType and not is_library(name) and vars(module).get("__file__")
+    if type(module) is not ModuleType or is_library(name):
+        return False
+    # A folder with no `__init__.py` has only a `__path__`.
+    path = vars(module).get("__file__") or next(iter(vars(module).get("__path__") or ()), None)
     return type(path) is str and _INSTALLED.isdisjoint(PurePath(path).parts)
 
 

@@ -576,6 +576,54 @@ def test_object_setattr_in_a_class_that_is_no_record_is_undone(
     assert (game.play(), game.save()) == ('{"illegal":""}', '{"d":{}}')
 
 
+PUT = "object.__setattr__(it, 'x', 7)"
+
+
+@pytest.mark.parametrize(
+    ("before", "rule"),
+    [
+        (f"CARDS = dict(bolt=dict(effect=lambda it: {PUT}))", "CARDS['bolt']['effect'](self)"),
+        (f"put = (lambda inner: lambda it: inner(it))(lambda it: {PUT})", "put(self)"),
+        (f"import functools; put = functools.partial(lambda it: {PUT})", "put(self)"),
+        (f"class Blow:\n  def __init__(self, it): {PUT}", "Blow(self)"),
+    ],
+)
+def test_object_setattr_is_undone_wherever_its_function_is_kept(
+    playing: Any, before: str, rule: str
+) -> None:
+    game = playing(f"{rule}\nraise Illegal", before)
+    assert (game.play(), game.save()) == ('{"illegal":""}', '{"d":{}}')
+
+
+@pytest.mark.parametrize(
+    ("folder", "tools"), [("site-packages", "installed.tools"), ("source", "no_init.tools")]
+)
+def test_object_setattr_is_undone_wherever_the_game_is_installed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str, tools: str
+) -> None:
+    home = tools.partition(".")[0] if folder == "site-packages" else "plain"
+    files = {
+        tools: f"def put(it): {PUT}",
+        f"{home}.rules": f"import {tools}\nfrom murmuration_peer import *\n"
+        f"class Using(Game):\n  def start(self, ctx): {tools}.put(self); raise Illegal",
+    }
+    for name, text in files.items():
+        path = tmp_path / folder / f"{name.replace('.', '/')}.py"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    monkeypatch.syspath_prepend(tmp_path / folder)
+    game = Copy(importlib.import_module(f"{home}.rules").Using)
+    game.run("start")
+    assert game.save() == "{}"
+
+
+def test_a_constructor_that_sets_its_own_fields_slows_no_read(playing: Any) -> None:
+    body = "def __post_init__(self): object.__setattr__(self, 'x', 7)"
+    game = playing("pass", f"@dataclass(frozen=True)\nclass Unit(Record):\n  y: int\n  {body}")
+    game.play()
+    assert "d" not in vars(type(game.state))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("rule", ["object.__setattr__(self, a, 7)", "import late; late.put(self)"])
 def test_known_issue_object_setattr_that_no_search_finds_is_undone(
