@@ -143,8 +143,16 @@ def make_dict(items: Any, depth: int | None, kind: type[StoredDict] = StoredDict
 class StoredList(UserList[Any]):
     """It is no `list`, since `heapq` would change one without a note."""
 
-    def __init__(self, items: list[Any], depth: int = 0) -> None:
-        self.data, self._depth = items, depth
+    _depth: int
+
+    def __new__(cls, *items: Any) -> Any:
+        return list(*items)  # as `StoredDict` does
+
+    @classmethod
+    def of(cls, items: list[Any], depth: int = 0) -> Any:
+        view = object.__new__(cls)
+        view.data, view._depth = items, depth
+        return view
 
     def _note(self, where: int | slice, given: list[Any]) -> None:
         open_changes().append((self.data, where, self.data[where], given, self._depth))
@@ -236,15 +244,6 @@ class StoredList(UserList[Any]):
 
 class _BorrowedList(StoredList):
     __class__ = list  # type: ignore[assignment]  # for `isinstance`
-
-    def __new__(cls, *items: Any) -> Any:
-        return list(*items)  # as `StoredDict` does
-
-    @classmethod
-    def of(cls, items: list[Any]) -> Any:
-        view = object.__new__(cls)
-        view.data = items
-        return view
 
     def _note(self, where: int | slice, given: list[Any]) -> None:
         """It is put back as a whole."""

@@ -80,9 +80,19 @@ for _name in ("or", "and", "sub", "xor", "ror", "rand", "rsub", "rxor"):
 class StoredSet(MutableSet[Any]):
     """It iterates in sorted order, since a built-in set's order differs between programs."""
 
-    def __init__(self, items: Any, depth: int = 0) -> None:
+    _items: Any
+    _depth: int
+
+    def __new__(cls, *items: Any) -> Any:
+        # A game calls the class to make a loose set.
+        return (set if running.changes is None else SortedSet)(*items)
+
+    @classmethod
+    def of(cls, items: Any, depth: int = 0) -> Any:
         """`items` has each member as both key and value."""
-        self._items, self._depth = items, depth
+        view = object.__new__(cls)
+        view._items, view._depth = items, depth
+        return view
 
     def __contains__(self, item: object) -> bool:
         return item in self._items
@@ -102,7 +112,7 @@ class StoredSet(MutableSet[Any]):
     @classmethod
     def _from_iterable(cls, it: Iterable[Any]) -> Any:
         # With a subclass of `set`, a built-in set on an operator's left would decide the result.
-        return _BorrowedSet(set(it))
+        return _BorrowedSet.of(set(it))
 
     def add(self, value: Any) -> None:
         if value not in self._items:
@@ -196,7 +206,7 @@ class _BorrowedSet(StoredSet):
 
 
 def _borrow_set(items: set[Any]) -> Loan:
-    return _BorrowedSet(items), restorer(items)
+    return _BorrowedSet.of(items), restorer(items)
 
 
 SetView.sorted_set = SortedSet

@@ -112,7 +112,7 @@ def decode(value: Any, game: Any, depth: int = 0) -> Any:
         return value
     depth += 1
     if type(value) is list:
-        return StoredList(_decode_all(value, game, depth), depth)
+        return StoredList.of(_decode_all(value, game, depth), depth)
     if "$" not in value:
         return make_dict(zip(value, _decode_all(value.values(), game, depth), strict=True), depth)
     match value["$"]:
@@ -126,7 +126,7 @@ def decode(value: Any, game: Any, depth: int = 0) -> Any:
         case ["tuple", items]:
             return tuple(_decode_all(items, game, depth))
         case ["set", items]:
-            return StoredSet({it: it for it in _decode_keys(items, game, depth)}, depth)
+            return StoredSet.of({it: it for it in _decode_keys(items, game, depth)}, depth)
     raise ValueError("this is not a state that a game in Python saved")
 
 

@@ -173,6 +173,17 @@ def test_a_copy_by_the_class_of_a_set_that_was_just_stored_is_sorted(playing: An
     assert told(game.play([1, 8])) == [1, 8]
 
 
+@pytest.mark.parametrize("kind", ["type(self.it)", "self.it.__class__"])
+@pytest.mark.parametrize(("value", "change"), [("{8}", "add"), ("[8]", "append")])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_copy_by_the_class_of_a_stored_container_is_a_copy(
+    playing: Any, kind: str, value: str, change: str, is_new: bool
+) -> None:
+    copying = f"own = {kind}(self.it)\nown.{change}(9)\nctx.tell([own, self.it, {kind}()])"
+    game = playing(f"if a: self.it = {value}\n{copying}")
+    assert told(game.play(True)) == told(game.play(is_new)) == [[8, 9], [8], []]
+
+
 def test_a_key_that_is_assigned_again_and_then_changed_is_undone(playing: Any) -> None:
     unit = "@dataclass\nclass Unit(Record):\n  hp: int\n  def __hash__(self): return 1"
     body = "unit = Unit(9)\nself.d[unit] = 0\nself.d[unit] += 1\nunit.hp -= a\nself.d[unit] += 1"
