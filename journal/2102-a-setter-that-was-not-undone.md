@@ -14,4 +14,8 @@ A descriptor with no `__get__` would keep reads quick, but is itself the answer 
 **In a module with no record,** the call was not found. Nor was one in a class that is no record, or in a table of functions. The search now covers all those, in each of the program's own modules that the game's lead to.
 It leaves out installed packages that have no record, since any such call in one would slow every game that imports it. The tests are `test_object_setattr_in_a_module_with_no_record_is_undone` and `test_object_setattr_in_a_class_that_is_no_record_is_undone`.
 
-**Still open** for a computed name of a new field, and for a call in an installed package or in a module that only a function imports: `test_known_issue_object_setattr_that_no_search_finds_is_undone`. No descriptor can wait under a name that is unknown, so only a walk of every record after each rule could see that.
+**That search split players,** as an independent model that tested it on real peers found. It left out the game's own package where pip had installed it, so one player undid a refused move and another did not. The game's top-level package now counts wherever it is.
+That model also found calls in a folder with no `__init__.py`, in a nested table, behind a decorator, and in another object's constructor. The garbage collector now names every function of the searched modules, however it is kept. A constructor is left out only if its bytecode passes `self`.
+The tests are `test_object_setattr_is_undone_wherever_the_game_is_installed` and `…wherever_its_function_is_kept`.
+
+**Still open** for a computed name of a new field, and for a call in another installed package or in a module that only a function imports: `test_known_issue_object_setattr_that_no_search_finds_is_undone`. No descriptor can wait under a name that is unknown, so only a walk of every record after each rule could see that.

@@ -1,10 +1,19 @@
-# A Node.js peer that was stopped during a repair ran on
+# A peer that was stopped during a repair ran on
 
-**Found by** the model that fixed [2940](2940-a-repair-that-counted-as-a-stop.md), on real peers. `await peer.stop()` resolved, and the peer then joined again and kept its port and folder. The end of an `await using` block threw `Stopped`.
+**Found by** the model that fixed [2940](2940-a-repair-that-counted-as-a-stop.md), on real peers in Node.js. `await peer.stop()` resolved, and the peer then joined again and kept its port and folder. The end of an `await using` block threw `Stopped`.
+Python and C# did the same. An independent model that tested the first fix also found that closing the session left the peer stopped for good, or its folder locked.
 
-**The cause.** Both calls went to the run that the session had already stopped, and the session then started the next.
+**The cause.** The calls went to the run that the session had already stopped, and the session then started the next, on a thread that nobody waited for.
 
-**The fix.** `stop` waits out the repair and stops the new run too. Disposal does the same, and throws nothing. `leave` still rejects then, since the world was not told.
-The wait is in the Node.js package, whose session drives itself. In the bridge it would never end for a program that updates its session on the thread that stops the peer.
+**The first fix** had Node.js wait out the repair and stop again. That needs a session that drives itself. It would never end for a program that updates its session on the thread that stops the peer.
 
-**The tests.** "a peer stays stopped after…" in `bindings/node/test/peer.test.ts`.
+**The fix.** `Slot::end_peer` serves every package, and needs no update. It forbids further runs, and ends the newest that has begun. The repair's thread holds a lock from that check until its run is noted.
+Closing a session first finishes its repair, so the peer runs on. The end of a block throws nothing. `leave` may still fail, since the world was not told.
+The C library waits with a loop of its own, since `futures_executor` needs thread-local values, and a program may free its peer in `atexit`.
+
+**The cost.** During a repair, `close` and `stop` wait for the disk.
+
+**Still open in Rust,** where `Node::stop` does not know of the session. A peer that is stopped during a repair starts again at the next update. Drop the session too.
+
+**The tests.** "a peer stays stopped after…" in `bindings/node/test/peer.test.ts`, `LeaveDuringTheRepair` in `bindings/csharp/tests/Repairs.cs`, and the two with `during_its_repair` in `bindings/python/tests/test_peer.py`.
+The expected failure is `known_issue_a_peer_that_is_stopped_during_its_repair_stays_stopped` in `crates/game/tests/sessions/faults.rs`.

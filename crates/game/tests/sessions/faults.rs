@@ -102,9 +102,8 @@ fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
     assert_eq!(bob.game.state().paid[&bob.account()], [1, 2]);
 }
 
-#[test]
-fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
-    let world = World::new();
+/// Ann, and Bob, whose session has begun to repair his peer.
+fn overruled(world: &World) -> (Player, Player) {
     let go_on_alone = |player: &mut Player, coins| {
         let node = player.node().clone();
         until!(player => node.recover(&world.owner, &node.call_roll().wait().unwrap()).wait().is_ok());
@@ -124,6 +123,23 @@ fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
 
     let mut bob: Player = world.start("bob", Some(ann.node()));
     until!(ann, bob => bob.has_waited_for(Wait::Recovery));
+    (ann, bob)
+}
+
+#[test]
+#[should_panic(expected = "it was started again")]
+fn known_issue_a_peer_that_is_stopped_during_its_repair_stays_stopped() {
+    let world = World::new();
+    let (mut ann, mut bob) = overruled(&world);
+    bob.node().stop().wait();
+    until!(ann, bob => bob.error.is_some() || bob.game.is_ready());
+    assert!(bob.error.is_some(), "it was started again");
+}
+
+#[test]
+fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
+    let world = World::new();
+    let (mut ann, mut bob) = overruled(&world);
     bob.pay([3]);
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
     assert_eq!(
