@@ -14,12 +14,14 @@ pub(crate) struct Fingerprint {
     pub hash: u64,
     /// Whether `skip_serializing_if` has left out a field.
     pub has_skipped: bool,
+    /// How deeply its parts nest.
+    pub levels: usize,
 }
 
 pub(crate) fn fingerprint(value: &(impl Serialize + ?Sized)) -> Result<Fingerprint, Error> {
-    let has_skipped = &Cell::new(false);
-    let hash = value.serialize(Printer { has_skipped })?;
-    Ok(Fingerprint { hash, has_skipped: has_skipped.get() })
+    let (has_skipped, deepest) = (&Cell::new(false), &Cell::new(0));
+    let hash = value.serialize(Printer { has_skipped, deepest, level: 0 })?;
+    Ok(Fingerprint { hash, has_skipped: has_skipped.get(), levels: deepest.get() })
 }
 
 fn hash(parts: impl Hash) -> u64 {
@@ -29,6 +31,16 @@ fn hash(parts: impl Hash) -> u64 {
 #[derive(Clone, Copy)]
 struct Printer<'a> {
     has_skipped: &'a Cell<bool>,
+    deepest: &'a Cell<usize>,
+    level: usize,
+}
+
+impl Printer<'_> {
+    fn deeper(self) -> Self {
+        let level = self.level + 1;
+        self.deepest.set(self.deepest.get().max(level));
+        Self { level, ..self }
+    }
 }
 
 /// The hash of a value's parts so far.
@@ -45,7 +57,7 @@ macro_rules! leaves {
 macro_rules! wrappers {
     ($($method:ident($($name:ident: $type:ty),*);)*) => {$(
         fn $method<T: Serialize + ?Sized>(self, $($name: $type,)* value: &T) -> Result<u64, Error> {
-            Ok(hash((stringify!($method), $($name,)* value.serialize(self)?)))
+            Ok(hash((stringify!($method), $($name,)* value.serialize(self.deeper())?)))
         }
     )*};
 }
@@ -53,7 +65,7 @@ macro_rules! wrappers {
 macro_rules! containers {
     ($($method:ident($($name:ident: $type:ty),*; $length:ty);)*) => {$(
         fn $method(self, $($name: $type,)* _: $length) -> Result<Parts<'a>, Error> {
-            Ok(Parts(hash((stringify!($method), $($name),*)), self))
+            Ok(Parts(hash((stringify!($method), $($name),*)), self.deeper()))
         }
     )*};
 }
@@ -103,7 +115,7 @@ impl<'a> Serializer for Printer<'a> {
     }
 
     fn serialize_map(self, _: Option<usize>) -> Result<Entries<'a>, Error> {
-        Ok(Entries { sum: hash("map"), key: 0, printer: self })
+        Ok(Entries { sum: hash("map"), key: 0, printer: self.deeper() })
     }
 
     fn is_human_readable(&self) -> bool {

@@ -47,6 +47,7 @@ mod saving;
 mod sender;
 #[cfg(feature = "member")]
 mod session;
+mod shallow;
 pub mod shell;
 #[cfg(feature = "member")]
 mod signal;

@@ -10,9 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::fingerprint::fingerprint;
+use crate::shallow;
 
 const CBOR_PREFIX: &[u8] = b"\xffmurmuration cbor\n";
 const RON_PREFIX: &[u8] = b"\xffmurmuration ron\n";
+/// For a type whose own code reads it in another shape than it writes.
+const SPARE_LEVELS: usize = 128;
 
 #[derive(Clone, Copy)]
 enum Encoding {
@@ -51,25 +54,29 @@ impl Encoding {
         })
     }
 
-    /// A value's bytes, and the fingerprint of what they load as.
+    /// The bytes of a value of so many `levels`, and the fingerprint of what they load as.
     fn trial<T: Serialize + DeserializeOwned>(
         self,
         value: &T,
+        levels: usize,
     ) -> Result<(Vec<u8>, u64), Box<dyn Error>> {
         let bytes = self.write(value)?;
         // A type's own code may not expect what a misreading gives it.
         let loaded = catch_unwind(AssertUnwindSafe(|| {
             let loaded: T = match self {
-                Self::Postcard => match postcard::take_from_bytes(&bytes)? {
-                    (loaded, []) => loaded,
-                    // The rest may be only a last field that is never read. If not, items may have changed places.
-                    (loaded, _) => {
-                        let right: T = Self::Ron.read(&Self::Ron.write(value)?)?;
-                        (self.write(&loaded)? == self.write(&right)?)
-                            .then_some(loaded)
-                            .ok_or("postcard misreads it")?
+                // Reading counts two levels for some variants, and one for `None`.
+                Self::Postcard => {
+                    match shallow::take_from_bytes(&bytes, 2 * levels + SPARE_LEVELS)? {
+                        (loaded, []) => loaded,
+                        // The rest may be only a last field that is never read. If not, items may have changed places.
+                        (loaded, _) => {
+                            let right: T = Self::Ron.read(&Self::Ron.write(value)?)?;
+                            (self.write(&loaded)? == self.write(&right)?)
+                                .then_some(loaded)
+                                .ok_or("postcard misreads it")?
+                        }
                     }
-                },
+                }
                 _ => self.read(&bytes)?,
             };
             Ok::<_, Box<dyn Error>>(fingerprint(&loaded)?.hash)
@@ -84,16 +91,16 @@ fn save<T: Serialize + DeserializeOwned>(
 ) -> Result<Vec<u8>, Box<dyn Error>> {
     let own = fingerprint(value)?;
     let mut trials = Vec::new();
-    // Postcard would take later bytes for a skipped field, which can nest until the stack is full.
+    // Postcard would take later bytes for a skipped field.
     let fits = |it: &&Encoding| !(own.has_skipped && matches!(it, Encoding::Postcard));
     for encoding in encodings.iter().filter(fits) {
-        match encoding.trial(value) {
+        match encoding.trial(value, own.levels) {
             Ok((bytes, loaded)) if loaded == own.hash => return Ok(bytes),
             trial => trials.push(trial),
         }
     }
     // What even RON does not give back, the type itself drops, as with `skip_deserializing`.
-    let wanted = Encoding::Ron.trial(value).ok().map(|it| it.1);
+    let wanted = Encoding::Ron.trial(value, own.levels).ok().map(|it| it.1);
     let mut fault = "it would load as another value".into();
     for trial in trials {
         match trial {
@@ -126,6 +133,24 @@ pub(crate) fn load_timer<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 pub(crate) fn save_move<T: Serialize + DeserializeOwned>(action: &T) -> Result<Vec<u8>, String> {
     save(action, &[Encoding::Json]).map_err(|error| format!("JSON cannot carry this move: {error}"))
+}
+
+#[cfg(test)]
+#[test]
+fn a_deep_state_stays_in_postcard() {
+    #[derive(Serialize, serde::Deserialize)]
+    enum Tree {
+        Leaf(Option<u8>),
+        Pair(u8, Box<Tree>),
+        Named { parts: std::collections::BTreeMap<u8, Tree> },
+    }
+
+    let grow = |tree, level| match level % 8 {
+        0 => Tree::Named { parts: [(0, tree)].into() },
+        _ => Tree::Pair(1, Box::new(tree)),
+    };
+    let state = (0..400).fold(Tree::Leaf(None), grow);
+    assert_eq!(save_state(&state).unwrap(), postcard::to_stdvec(&state).unwrap());
 }
 
 #[cfg(test)]

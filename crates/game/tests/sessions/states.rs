@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt::Debug;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU8;
-use std::process::Command;
 use std::time::Duration;
 
 use murmuration_game::*;
@@ -247,8 +246,7 @@ fn a_state_that_postcard_would_read_as_endlessly_nested_is_saved() {
 }
 
 #[test]
-fn known_issue_a_recursive_state_with_a_field_that_is_never_written_is_saved() {
-    const IS_CHILD: &str = "MURMURATION_TEST_CHILD";
+fn a_recursive_state_with_a_field_that_is_never_written_is_saved() {
     #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     struct Bag {
         kind: u8,
@@ -256,18 +254,7 @@ fn known_issue_a_recursive_state_with_a_field_that_is_never_written_is_saved() {
         contents: Vec<Bag>,
     }
 
-    if std::env::var_os(IS_CHILD).is_some() {
-        assert_kept!((Bag, Vec<u8>), (Bag { kind: 7, contents: vec![] }, vec![1; 512 * 512]));
-        return;
-    }
-    // A full stack ends the whole program.
-    let child = Command::new(std::env::current_exe().unwrap())
-        .args(["--exact", std::thread::current().name().unwrap()])
-        .env(IS_CHILD, "")
-        .output()
-        .unwrap();
-    let words = String::from_utf8_lossy(&child.stderr);
-    assert!(words.contains("overflowed its stack"), "it is cured, or fails otherwise: {child:?}");
+    assert_kept!((Bag, Vec<u8>), (Bag { kind: 7, contents: vec![] }, vec![1; 512 * 512]));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
