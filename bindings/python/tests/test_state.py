@@ -600,10 +600,12 @@ PUT = "object.__setattr__(it, 'x', 7)"
     ],
 )
 def test_object_setattr_is_undone_wherever_its_function_is_kept(
-    playing: Any, before: str, rule: str
+    module: Any, tmp_path: Path, before: str, rule: str
 ) -> None:
-    game = playing(f"{rule}\nraise Illegal", before)
-    assert (game.play(), game.save()) == ('{"illegal":""}', '{"d":{}}')
+    # The search goes by a module's name, and would find an earlier test's classes under that.
+    rules = f"class Using(Game):\n  def start(self, ctx): {rule}; raise Illegal"
+    game = Copy(module(tmp_path.name, f"{before}\n{rules}").Using)
+    assert (game.run("start"), game.save()) == ('{"illegal":""}', "{}")
 
 
 @pytest.mark.parametrize(
@@ -612,7 +614,7 @@ def test_object_setattr_is_undone_wherever_its_function_is_kept(
 def test_object_setattr_is_undone_wherever_the_game_is_installed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str, tools: str
 ) -> None:
-    home = tools.partition(".")[0] if folder == "site-packages" else "plain"
+    home = tools.partition(".")[0] if folder == "site-packages" else "uninstalled"
     files = {
         tools: f"def put(it): {PUT}",
         f"{home}.rules": f"import {tools}\nfrom murmuration_peer import *\n"
@@ -628,11 +630,15 @@ def test_object_setattr_is_undone_wherever_the_game_is_installed(
     assert game.save() == "{}"
 
 
-def test_a_constructor_that_sets_its_own_fields_slows_no_read(playing: Any) -> None:
-    body = "def __post_init__(self): object.__setattr__(self, 'x', 7)"
-    game = playing("pass", f"@dataclass(frozen=True)\nclass Unit(Record):\n  y: int\n  {body}")
-    game.play()
-    assert "d" not in vars(type(game.state))
+def test_a_constructor_that_sets_its_own_fields_slows_no_read(module: Any) -> None:
+    source = """
+        @dataclass(frozen=True)
+        class Unit(Record):
+          y: int
+          def __post_init__(self): object.__setattr__(self, "x", 7)
+        class Quick(Game):
+          def __init__(self): self.unit = Unit(1)"""
+    assert "unit" not in vars(type(Copy(module("quick", source).Quick).state))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
