@@ -173,6 +173,17 @@ def test_a_copy_by_the_class_of_a_set_that_was_just_stored_is_sorted(playing: An
     assert told(game.play([1, 8])) == [1, 8]
 
 
+@pytest.mark.parametrize("kind", ["type(self.it)", "self.it.__class__"])
+@pytest.mark.parametrize(("value", "change"), [("{8}", "add"), ("[8]", "append")])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_copy_by_the_class_of_a_stored_container_is_a_copy(
+    playing: Any, kind: str, value: str, change: str, is_new: bool
+) -> None:
+    copying = f"own = {kind}(self.it)\nown.{change}(9)\nctx.tell([own, self.it, {kind}()])"
+    game = playing(f"if a: self.it = {value}\n{copying}")
+    assert told(game.play(True)) == told(game.play(is_new)) == [[8, 9], [8], []]
+
+
 def test_a_key_that_is_assigned_again_and_then_changed_is_undone(playing: Any) -> None:
     unit = "@dataclass\nclass Unit(Record):\n  hp: int\n  def __hash__(self): return 1"
     body = "unit = Unit(9)\nself.d[unit] = 0\nself.d[unit] += 1\nunit.hp -= a\nself.d[unit] += 1"
@@ -574,6 +585,60 @@ def test_object_setattr_in_a_class_that_is_no_record_is_undone(
     module("tools", tools)
     game = playing(f"{rule}\nraise Illegal", before)
     assert (game.play(), game.save()) == ('{"illegal":""}', '{"d":{}}')
+
+
+PUT = "object.__setattr__(it, 'x', 7)"
+
+
+@pytest.mark.parametrize(
+    ("before", "rule"),
+    [
+        (f"CARDS = dict(bolt=dict(effect=lambda it: {PUT}))", "CARDS['bolt']['effect'](self)"),
+        (f"put = (lambda inner: lambda it: inner(it))(lambda it: {PUT})", "put(self)"),
+        (f"import functools; put = functools.partial(lambda it: {PUT})", "put(self)"),
+        (f"class Blow:\n  def __init__(self, it): {PUT}", "Blow(self)"),
+    ],
+)
+def test_object_setattr_is_undone_wherever_its_function_is_kept(
+    module: Any, tmp_path: Path, before: str, rule: str
+) -> None:
+    # The search goes by a module's name, and would find an earlier test's classes under that.
+    rules = f"class Using(Game):\n  def start(self, ctx): {rule}; raise Illegal"
+    game = Copy(module(tmp_path.name, f"{before}\n{rules}").Using)
+    assert (game.run("start"), game.save()) == ('{"illegal":""}', "{}")
+
+
+@pytest.mark.parametrize(
+    ("folder", "tools"), [("site-packages", "installed.tools"), ("source", "no_init.tools")]
+)
+def test_object_setattr_is_undone_wherever_the_game_is_installed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str, tools: str
+) -> None:
+    home = tools.partition(".")[0] if folder == "site-packages" else "uninstalled"
+    files = {
+        tools: f"def put(it): {PUT}",
+        f"{home}.rules": f"import {tools}\nfrom murmuration_peer import *\n"
+        f"class Using(Game):\n  def start(self, ctx): {tools}.put(self); raise Illegal",
+    }
+    for name, text in files.items():
+        path = tmp_path / folder / f"{name.replace('.', '/')}.py"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    monkeypatch.syspath_prepend(tmp_path / folder)
+    game = Copy(importlib.import_module(f"{home}.rules").Using)
+    game.run("start")
+    assert game.save() == "{}"
+
+
+def test_a_constructor_that_sets_its_own_fields_slows_no_read(module: Any) -> None:
+    source = """
+        @dataclass(frozen=True)
+        class Unit(Record):
+          y: int
+          def __post_init__(self): object.__setattr__(self, "x", 7)
+        class Quick(Game):
+          def __init__(self): self.unit = Unit(1)"""
+    assert "unit" not in vars(type(Copy(module("quick", source).Quick).state))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
