@@ -153,8 +153,7 @@ fn a_peer_that_holds_keeps_calling_a_crashed_follower_that_it_has_never_reached(
 }
 
 #[test]
-#[should_panic(expected = "its knocks grow rare")]
-fn known_issue_a_live_peer_calls_a_former_member_too_rarely_for_its_roll_call() {
+fn a_live_peer_keeps_calling_a_former_member_that_it_has_never_reached() {
     let world = World::with("--round-ms 20");
     let a = world.found("a");
     let address = leave(world.join("former", &a), &a);

@@ -20,7 +20,7 @@ use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{HistoryId, PeerId, Phase, Roll, Round, Time};
-use crate::wire::Presence;
+use crate::wire::{Message, Presence};
 
 /// A roll call waits for a longer history that a peer claims, unless none of it has come for this long.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
@@ -33,6 +33,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(45);
 const FRESH: Duration = Duration::from_secs(10);
 /// A peer that has turned this one away is taken to be running for this long, which outlasts the pause between dials.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+/// A live world asks its former members this often. A dial knocks for 2 s, and a recovery's two roll calls take over 4 s.
+const FORMER_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct RollCalls {
@@ -52,6 +54,8 @@ pub(crate) struct RollCalls {
     refusal: Option<(PeerId, Option<Barred>, Time)>,
     /// The last peers that have called the roll here and that its roster lacks. They may have joined since.
     strangers: Vec<PeerId>,
+    /// When the former members are next to be asked.
+    former_due: Time,
 }
 
 /// One round of questions.
@@ -103,6 +107,23 @@ impl RollCalls {
             && net.now.since(self.began) >= net.time_to_seal()
         {
             (self.open, self.began) = (Some(Call::new(cx, own, catchup, &self.strangers)), net.now);
+        }
+    }
+
+    /// Puts the question to the former members that are not heard, if that is due and no voter before this one is heard.
+    /// A folder that knows none of today's members then asks this peer in turn, before it recovers the world.
+    pub fn call_former(&mut self, cx: &mut Context, ledger: &Ledger) {
+        let net = &mut cx.net;
+        if net.now < self.former_due {
+            return;
+        }
+        self.former_due = net.now + FORMER_PAUSE;
+        let is_heard = |id| id == cx.me || net.find(id).is_some_and(|link| net[link].alive);
+        let unheard = ledger.roster.former().iter().copied().filter(|it| !is_heard(it.id));
+        let unheard = Vec::from_iter(unheard);
+        let mut voters = ledger.roster.candidates().map(|(_, it)| it.contact.id);
+        if !unheard.is_empty() && voters.find(|&id| is_heard(id)).is_none_or(|id| id == cx.me) {
+            unheard.into_iter().for_each(|it| net.ask(it, Message::CallRoll));
         }
     }
 

@@ -352,3 +352,35 @@ fn a_banned_peer_that_is_off_the_roster_takes_no_recovery() {
     let command = recovery_by(&village, OWNER, &roll);
     assert_eq!(enact(&mut village, 1, &command), Err(Rejected::Barred(Barred::Revoked)));
 }
+
+/// A voter is banned `away_s` after its crash. The other voters then die, and it fetches their rounds from a follower.
+fn banned_while_away(away_s: f64) -> Village {
+    let mut village = Village::with_settings(4, |it| it.followers.extend([3]));
+    village.run(20.0);
+    village.kill(1);
+    village.run(away_s);
+    let command = ban(&village, 1, TODAY_S);
+    enact(&mut village, 0, &command).unwrap();
+    village.run(7.0);
+    [0, 2].into_iter().for_each(|index| village.kill(index));
+    village.run(3.0);
+    village.start(1, 3);
+    village.run(45.0);
+    village
+}
+
+#[test]
+fn nor_does_one_that_heard_of_its_ban_from_a_follower_and_its_status_says_so() {
+    // In the first case it is still on the roster, and its driver has it leave. In the second it was evicted before.
+    for (away_s, leaves) in [(0.0, true), (30.0, false)] {
+        let mut village = banned_while_away(away_s);
+        if leaves {
+            village.with(1, |peer, now| peer.leave(now));
+        }
+        let roll = call_roll(&mut village, 1);
+        let (reason, command) = (village.reason(1), recovery_by(&village, OWNER, &roll));
+        let outcome = enact(&mut village, 1, &command);
+        assert_eq!(outcome, Err(Rejected::Barred(Barred::Revoked)), "{away_s} s, {leaves}");
+        assert!(reason.contains("at another peer"), "{reason}");
+    }
+}

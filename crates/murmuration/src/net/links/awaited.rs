@@ -1,4 +1,4 @@
-//! The members and former members that a peer keeps calling while its world holds, however long they have been silent.
+//! Those that a peer keeps calling however long they have been silent: former members, and members while its world holds.
 //!
 //! One that is started to recover the world knows nobody who joined after it went. It must hear from such a survivor
 //! before its roll calls are over, and [the usual pauses](crate::net::backoff) soon outlast those.
