@@ -94,11 +94,12 @@ impl Opener {
             _ => (Reach::NotAsked, None),
         };
         let Some(name) = self.name.clone() else { return (reach, opened) };
-        let named = look_up((name, opened.unwrap_or(own).port()), own).await;
+        let known = opened.unwrap_or(own);
+        let named = look_up((name, known.port()), own).await;
+        let named = named.into_iter().min_by_key(|&it| it != known);
         let Some(named) = named else { return (Reach::NameNotFound, opened) };
         // This machine or its router may know the name by an address that is of no use outside.
-        let named =
-            Some(named).filter(|it| Scope::of(*it) >= Scope::of(opened.unwrap_or(own))).or(opened);
+        let named = Some(named).filter(|it| Scope::of(*it) >= Scope::of(known)).or(opened);
         match reach {
             Reach::NoUpnp | Reach::RouterRefused => (Reach::NameOnly, named),
             // Whoever forbids asking the router has seen to the port.

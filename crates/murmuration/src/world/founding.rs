@@ -54,11 +54,11 @@ pub(crate) async fn ask_lasting_contacts(options: &Options, me: PeerId) -> Resul
     socket.founding().get_or_init(|| Founding(random()));
     let mut contacts = Vec::new();
     for NamedContact { contact, name } in others {
-        let addr = match name.clone() {
-            Some(name) => timeout(ASKING, look_up(name, asker.listen)).await.ok().flatten(),
-            None => Some(contact.addr),
+        let addresses = match name.clone() {
+            Some(name) => timeout(ASKING, look_up(name, asker.listen)).await.unwrap_or_default(),
+            None => vec![contact.addr],
         };
-        contacts.extend(addr.map(|addr| Contact { addr, ..*contact }));
+        contacts.extend(addresses.into_iter().map(|addr| Contact { addr, ..*contact }));
     }
     let ask = async {
         loop {

@@ -147,6 +147,11 @@ impl NewRoots {
         all.filter_map(|it| it.name.clone()).collect()
     }
 
+    fn keys_at(&self, name: &Name) -> impl Iterator<Item = PeerId> {
+        let all = self.join.iter().chain(&self.lasting_contacts).flatten();
+        all.filter(move |it| it.name.as_ref() == Some(name)).map(NamedContact::id)
+    }
+
     /// The roots for the core, in which a name that has no address yet is an unresolved contact.
     pub(crate) fn resolved(&self, addresses: &HashMap<Name, SocketAddr>) -> Roots {
         let resolve = |NamedContact { contact, name }: &NamedContact| {
@@ -180,11 +185,12 @@ impl Node {
 
 /// Sends the driver the roots whenever they or their addresses change. It ends with the last handle.
 /// A name keeps its last address while lookups fail, and a slow one delays no other.
+/// The addresses of one name take turns while this peer is not live and has no link to that contact.
 /// `sent` is what the core was started with. A handle may have changed that before this first runs.
-pub(crate) async fn keep_resolved<F: Future<Output = Option<SocketAddr>> + Send + 'static>(
+pub(crate) async fn keep_resolved<F: Future<Output = Vec<SocketAddr>> + Send + 'static>(
     (mut wanted, mut sent): (watch::Receiver<NewRoots>, Roots),
     orders: WeakUnboundedSender<Order>,
-    is_live: impl Fn() -> bool,
+    (is_live, is_linked): (impl Fn() -> bool, impl Fn(PeerId) -> bool),
     look_up: impl Fn(Name) -> F,
 ) {
     let (mut addresses, mut lookups) = (HashMap::new(), JoinSet::new());
@@ -205,7 +211,9 @@ pub(crate) async fn keep_resolved<F: Future<Output = Option<SocketAddr>> + Send 
             },
             Some(Ok((task, found))) = lookups.join_next_with_id() => {
                 let Some(name) = under_way.remove(&task) else { continue };
-                addresses.extend(Option::map(found, |addr| (name, addr)));
+                let stays = is_live() || given.keys_at(&name).any(&is_linked);
+                let next = choose(found, addresses.get(&name).copied(), stays);
+                addresses.extend(next.map(|addr| (name, addr)));
             }
             () = sleep_until(due), if !names.is_empty() => {
                 addresses.retain(|name, _| names.contains(name));
@@ -226,20 +234,32 @@ pub(crate) async fn keep_resolved<F: Future<Output = Option<SocketAddr>> + Send 
     }
 }
 
-/// An address of this name that a socket at `bound` can send to.
-pub(crate) async fn look_up((host, port): Name, bound: SocketAddr) -> Option<SocketAddr> {
+/// The address to use after the `last`. The turns do not go by the order of the answer, which may differ each time.
+fn choose(found: Vec<SocketAddr>, last: Option<SocketAddr>, stays: bool) -> Option<SocketAddr> {
+    match last.filter(|last| found.contains(last)) {
+        None => found.first().copied(),
+        Some(last) if stays => Some(last),
+        Some(last) => found.into_iter().min_by_key(|&it| (it <= last, it)),
+    }
+}
+
+/// The addresses of this name that a socket at `bound` can send to, the likeliest first.
+pub(crate) async fn look_up((host, port): Name, bound: SocketAddr) -> Vec<SocketAddr> {
     let found = tokio::net::lookup_host((host.as_str(), port)).await;
     let usable = usable(found.into_iter().flatten(), bound);
-    if usable.is_none() {
+    if usable.is_empty() {
         tracing::debug!(host, "a contact's name has no address that this peer can dial");
     }
     usable
 }
 
 /// A socket on every interface has both versions of IP, and prefers the one that it was told to listen on.
-fn usable(found: impl Iterator<Item = SocketAddr>, bound: SocketAddr) -> Option<SocketAddr> {
+fn usable(found: impl Iterator<Item = SocketAddr>, bound: SocketAddr) -> Vec<SocketAddr> {
     let is_other = |it: &SocketAddr| it.is_ipv4() != bound.is_ipv4();
-    found.filter(|it| bound.ip().is_unspecified() || !is_other(it)).min_by_key(is_other)
+    let mut usable =
+        Vec::from_iter(found.filter(|it| bound.ip().is_unspecified() || !is_other(it)));
+    usable.sort_by_key(is_other);
+    usable
 }
 
 #[cfg(test)]
@@ -264,8 +284,8 @@ mod tests {
     fn a_socket_on_every_interface_can_use_a_name_that_has_only_ipv6() {
         let [six, four, any, one] = ["[2001:db8::1]:1", "192.0.2.1:1", "0.0.0.0:1", "10.0.0.1:1"]
             .map(|it| it.parse().unwrap());
-        assert_eq!([any, one].map(|it| usable([six].into_iter(), it)), [Some(six), None]);
-        assert_eq!(usable([six, four].into_iter(), any), Some(four));
+        assert_eq!([any, one].map(|it| usable([six].into_iter(), it)), [vec![six], vec![]]);
+        assert_eq!(usable([six, four].into_iter(), any), [four, six]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -280,12 +300,14 @@ mod tests {
             let lookups = AtomicU16::new(1);
             let look_up = move |_| {
                 let port = lookups.fetch_add(1, Ordering::Relaxed);
-                std::future::ready((port != 2).then_some(([10, 0, 0, 1], port).into()))
+                std::future::ready(Vec::from_iter(
+                    (port != 2).then_some(([10, 0, 0, 1], port).into()),
+                ))
             };
             tokio::spawn(keep_resolved(
                 (wanted, first),
                 orders.downgrade(),
-                move || is_live,
+                (move || is_live, |_| false),
                 look_up,
             ));
             let start = Instant::now();
@@ -294,5 +316,41 @@ mod tests {
                 assert_eq!((roots.lasting_contacts[0].addr.port(), start.elapsed()), (port, after));
             }
         }
+    }
+
+    /// The hosts that a name with three addresses is given in 11 s. Each answer has them in another order.
+    async fn turns(is_live: bool, is_linked: bool) -> Vec<u8> {
+        let key = PeerId([7; 32]);
+        let named = format!("{key}@a.example:7700").parse().unwrap();
+        let given = NewRoots { join: Some(vec![named]), ..NewRoots::default() };
+        let first = given.resolved(&HashMap::new());
+        let ((given, wanted), (orders, mut sent)) =
+            (watch::channel(given), tokio::sync::mpsc::unbounded_channel());
+        let lookups = AtomicU16::new(0);
+        let look_up = move |_| {
+            let mut hosts = [2, 1, 3];
+            hosts.rotate_right(usize::from(lookups.fetch_add(1, Ordering::Relaxed)) % 2);
+            std::future::ready(hosts.map(|it| ([10, 0, 0, it], 7700).into()).to_vec())
+        };
+        let state = (move || is_live, move |id| is_linked && id == key);
+        tokio::spawn(keep_resolved((wanted, first), orders.downgrade(), state, look_up));
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        // This has a live peer look the name up again too.
+        given.send_modify(|_| {});
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let host = |order| match order {
+            Order::SetRoots(roots) => match roots.contacts[0].addr {
+                SocketAddr::V4(addr) => addr.ip().octets()[3],
+                SocketAddr::V6(_) => 0,
+            },
+            _ => 0,
+        };
+        std::iter::from_fn(|| sent.try_recv().ok()).map(host).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_addresses_of_a_name_take_turns_until_its_peer_is_reached() {
+        assert_eq!(turns(false, false).await, [2, 3, 1, 2, 3]);
+        assert_eq!([turns(false, true).await, turns(true, false).await], [[2], [2]]);
     }
 }

@@ -1,0 +1,24 @@
+# 3021. Only one address of a host name was dialled
+
+**Found by** an independent model that tested the core, as a lead. The model that fixed it reproduced it on real daemons.
+
+**How it showed.** A host had only IPv6, and its name also had an IPv4 address that was dead. A guest with both versions of IP was still `joining` after 75 s.
+
+**Cause.** A look-up kept one address, and always the same kind.
+
+**Fix.** While a peer is not live and has no link to a named contact, each look-up moves on to that name's next address. The guest was then live in 7 s. An address is otherwise kept, in whatever order the answers come.
+A founder asks all the addresses of its lasting contacts whether the world already runs. A host whose public name has several addresses gives out its own among those. These two have no test.
+
+| Other cure | Why not |
+|---|---|
+| Give the core one contact for each address | Witnesses are counted by their contacts |
+| Take turns while live too | A change of contacts has a peer call them, so a large world would call its host every minute |
+
+**Cost.** Each dead address delays a join by 3 s.
+
+**Limit.** A native client's WebTransport still dials one address. From reading, its WebSocket tries them all.
+
+**A lead that was no bug.** Peers seemed to be `live` and to accept nothing after a host with a public name had moved. That run had moved every peer, and read the statuses in the moment in which the world came back.
+When only the host moved, and its name followed 8 s later, all 520 calls were accepted.
+
+**Test.** `the_addresses_of_a_name_take_turns_until_its_peer_is_reached` in [`roots.rs`](../crates/murmuration/src/world/roots.rs).
