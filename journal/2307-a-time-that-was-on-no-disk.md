@@ -12,4 +12,14 @@
 
 **Limit.** A place holds no time. A reader that goes on at another peer, or at one whose log was lost, is still not told of a wake-up that a recovery gave up.
 
-**Test.** `a_follower_that_is_killed_still_has_the_rounds_whose_time_it_has_told`.
+**Why the peer cannot tell it.** Two readers have read the same last event. One has then had a wake-up that was given up, and the other has not. Both have the same place, and the new peer has met neither, so it answers both alike.
+To refuse that place would be false for the second, and for every reader that has gone back as it was told to, since `stands` is that very position. So a cure needs a place that holds a time:
+
+| Where | Why not |
+|---|---|
+| A fourth part | `Bookmark` is a released struct with three public fields, which games build and store in their own saves, and its text has a released bound of 52 bytes |
+| In the checksum | Peers of 427adc4f would answer `given_up` to a true place, and others would have to try every round since the last event |
+
+This is an argument, and no cure was built. One exists for a release that may change what a place is.
+
+**Tests.** `a_follower_that_is_killed_still_has_the_rounds_whose_time_it_has_told`, and `known_issue_a_reader_that_changes_peers_is_not_told_that_its_wake_up_was_given_up`.

@@ -17,7 +17,7 @@
 
 **Look-ups.** Such a peer also said `never` of the key. By the same rule it now says `unknown`, for every key that it lacks. The test below asserts that too, in simulation.
 
-**Limit.** After those ten minutes it says `never` again, which a recovery that goes back can overturn.
+**Limit.** After those ten minutes it says `never` again, which a recovery that goes back can overturn. `known_issue_ten_minutes_after_a_repair…` shows that, in simulation.
 
 **Test.** `a_key_is_not_refused_after_a_repair_since_the_owner_may_go_back` in [`histories.rs`](../crates/core/tests/stories/histories.rs).
 

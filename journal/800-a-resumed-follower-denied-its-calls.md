@@ -20,3 +20,14 @@ An ordinary restart meets its earlier parcels before the fence, and so does not 
 **What is left.** Until it has replayed such a parcel, a copy knows nothing of calls that were made after it was taken, and denies them. And one whose timer does not jump may refuse a call before it has seen any sign.
 In both cases its memory and its inputs are those of a peer that is merely cut off. To withhold these answers, every such peer would have to answer `unknown`, which was 640's first fix and broke a promise.
 The tests are `known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_the_copy` and `known_issue_a_machine_with_its_old_memory_refuses_a_call_that_expires_before_any_sign`.
+
+**Why no cure keeps the promises.** Take a copy that is resumed and asked about a key before any packet reaches it, and the original at the moment of the copy, asked the same. They have the same memory, disk and inputs, so they answer alike.
+The original must say `never` of a key that it was never given, and must refuse a call while it is cut off. So the copy does too. Only news from outside the machine can tell them apart:
+
+| Source | Why not |
+|---|---|
+| A fresh word from a quorum, and a window of rounds, before each denial | It would be safe. But no peer that is cut off or overloaded could then deny anything, which is the fix that 640 had to undo |
+| The wall clock, or the timer | A hypervisor may restore both, and a step of either is a sign already |
+| A file on another disk, read before each denial | The copy has its own cache of that file, and few players have a disk that is not copied with the machine |
+
+This is an argument. Nothing more was built.
