@@ -32,7 +32,7 @@ pub(crate) struct Snapshots {
     partial: Partial,
     /// The position that the game last asked for a snapshot from.
     wanted: Option<Position>,
-    /// The peer was started as one that runs no game.
+    /// The peer was started as one that runs no game, and none has asked for a snapshot since.
     runs_no_game: bool,
     /// The last position whose hash this seat has reported on other members' word alone. What is sealed
     /// up to there does not bind a game that comes to run here.
@@ -175,6 +175,7 @@ impl Snapshots {
         // A game that starts can compute the state itself. One that then meets a gap has no better source.
         let unbound = self.repeated.filter(|_| at_least == Position(0)).map(|it| it + 1);
         self.missed = None;
+        self.runs_no_game &= at_least == NEVER;
         let is_news = self.wanted.replace(at_least) != Some(at_least);
         (unbound.unwrap_or(at_least), is_news.then_some(NoteKind::Wanted(at_least)))
     }

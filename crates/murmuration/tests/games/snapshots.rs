@@ -230,3 +230,40 @@ fn a_call_for_a_snapshot_that_is_given_up_does_not_end_a_desync() {
     assert_eq!(next.map_err(|it| it.code()), Err(ErrorCode::Desync));
     assert!(ann.status().desync.is_some());
 }
+
+/// A game starts at the only seat, and a guest then stores a state. Returns the position that is sealed in the end.
+fn sealed_after_a_game_starts(game: &Game, seat: &Node) -> Option<Position> {
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("guest"));
+    (options.join, options.follow_only) = (vec![seat.status().contact.into()], true);
+    let guest = game.run(options);
+    answer(guest.live()).unwrap();
+    let run = |rounds| run_to(seat, seat.status().round.0 + rounds);
+    run(150);
+    seat.snapshot(Position(0)).wait().unwrap();
+    run(150);
+    publish(&guest, &["a move"]);
+    guest.put_snapshot(guest.place(), "made up").wait().unwrap();
+    run(600);
+    seat.status().sealed_snapshot.map(|it| it.position)
+}
+
+#[test]
+fn a_guest_loses_its_say_when_a_game_starts_from_a_declared_seats_own_snapshot() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    publish(&ann, &["the first move"]);
+    ann.put_snapshot(ann.place(), "true").wait().unwrap();
+    until(|| ann.status().sealed_snapshot.is_some());
+    assert_eq!(ann.snapshot(Position(u64::MAX)).wait().unwrap(), None);
+    assert_eq!(sealed_after_a_game_starts(&game, &ann), Some(Position(1)));
+}
+
+#[test]
+fn so_it_does_at_a_seat_that_was_started_as_one_with_no_game() {
+    let game = Game::new(20);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    (options.found, options.no_game) = (true, true);
+    let ann = game.run(options);
+    answer(ann.live()).unwrap();
+    assert_eq!(sealed_after_a_game_starts(&game, &ann), None);
+}
