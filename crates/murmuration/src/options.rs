@@ -83,6 +83,8 @@ pub struct Options {
     pub retention_bytes: u64,
     /// How long a call to publish may stay open before it ends as unknown.
     pub publish_timeout: Duration,
+    /// Whether the contacts are left from a run whose last rounds a repair has since dropped.
+    pub(crate) follows_repair: bool,
 }
 
 /// A path that names the same file after the program has changed its working directory.
@@ -113,6 +115,7 @@ impl Options {
             expired: false,
             follow_only: false,
             no_game: false,
+            follows_repair: false,
             upload_limit: None,
             trust_folder: false,
             counter_file: None,

@@ -58,6 +58,7 @@ impl Node {
     pub fn options_after_repair(&self) -> Options {
         let mut options = self.options().clone();
         (options.found, options.trust_folder, options.trust, options.mark) = Default::default();
+        options.follows_repair = true;
         let ticket = self.ticket();
         // The owner may have changed the lasting contacts since this run began.
         options.world.lasting_contacts =

@@ -70,6 +70,8 @@ pub(crate) struct Recalled {
     pub checkpoint: Option<CheckpointId>,
     /// The members to [fall back on](crate::Node::fall_back_on), if its contacts do not get it in.
     pub spare: Vec<NamedContact>,
+    /// Whether it may fall back on the roster in its log, since a recovery may have left out most of its contacts.
+    pub has_roster: bool,
 }
 
 /// Gives a peer that has not joined yet the roots of its earlier runs, where its player has given none.
@@ -130,7 +132,8 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
     let falls_back =
         has_served && options.trust.is_none() && options.world.lasting_contacts.is_empty();
     let spare = Note::read(options).filter(|_| falls_back).map(|it| it.contacts);
-    Recalled { checkpoint: noted, spare: spare.unwrap_or_default() }
+    let has_roster = options.follows_repair && has_log && options.trust.is_none();
+    Recalled { checkpoint: noted, spare: spare.unwrap_or_default(), has_roster }
 }
 
 /// Forgets every checkpoint and mark, since a recovery may have given them up. The given contacts and the noted

@@ -1,4 +1,5 @@
 //! A peer that has lost its log tries its usual contacts and the members that it had noted, in turns.
+//! One whose join a recovery gave up does the same with its contacts and the roster in what is left of its log.
 //!
 //! One list of both would not do. Bare contacts are believed by their majority, which members that have gone would spoil.
 
@@ -29,24 +30,27 @@ fn is_stuck(cause: Cause, is_with_noted: bool) -> bool {
 
 impl Node {
     /// Swaps the peer's roots with the noted ones whenever it is stuck, until it is live or is given others.
-    pub(crate) fn fall_back_on(&self, Recalled { checkpoint, mut spare }: Recalled) {
-        if spare.is_empty() {
-            return;
-        }
+    pub(crate) fn fall_back_on(&self, Recalled { checkpoint, spare, has_roster }: Recalled) {
         // The first contact is trusted as the one who chose the checkpoint, which was this peer.
-        spare.insert(0, Contact::unresolved(self.id()).into());
+        let me = vec![Contact::unresolved(self.id()).into()];
+        let other = match has_roster {
+            true => (None, Some(Vec::new())),
+            false if spare.is_empty() => return,
+            false => (checkpoint, Some([me, spare].concat())),
+        };
         let (state, roots) = (self.state.clone(), self.roots.clone());
         let given = roots.borrow().clone();
-        let mut turns = [(given.trust, given.join), (checkpoint, Some(spare))];
+        let mut turns = [(given.trust, given.join), other];
         self.until_stopped(async move {
             let (mut since, mut patience) = (Instant::now(), FIRST_TURN);
             loop {
                 sleep(LOOK_EVERY).await;
                 let (phase, cause) = *state.phase.borrow();
                 let [present, next] = &turns;
+                let is_alone = present.1 == Some(Vec::new()) && cause == Cause::Outnumbered;
                 if phase == Phase::Live {
                     return;
-                } else if !is_stuck(cause, present.0.is_some()) {
+                } else if !is_stuck(cause, present.0.is_some()) && !is_alone {
                     since = Instant::now();
                 } else if since.elapsed() >= patience {
                     let is_swapped = roots.send_if_modified(|it| {

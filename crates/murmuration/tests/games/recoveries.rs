@@ -800,6 +800,30 @@ fn a_repaired_peer_whose_join_was_given_up_does_not_wait_for_members_that_have_g
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }
 
+#[test]
+fn nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.stop().wait();
+    game.go_on_alone(&bob, &["Bob's island"]);
+    let [dan, cat] = ["dan", "cat"].map(|name| game.enter(name, Some(&bob)));
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("cat"));
+    options.join.extend([&bob, &dan].map(|it| it.status().contact.into()));
+    [cat, dan, bob].iter().for_each(|node| node.stop().wait());
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    options.join.push(ann.status().contact.into());
+    let cat = game.run(options);
+    until(|| cat.status().cause == Cause::GivenUp);
+    let options = cat.options_after_repair();
+    cat.stop().wait();
+    assert!(!repair(&options.data_dir).unwrap().unwrap().needs_contact);
+    let cat = game.run(options);
+    until(|| cat.status().phase == Phase::Live);
+    let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}
+
 /// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
 /// that both have, unless a busy machine sent so much twice that a checkpoint came too soon, or ended too few
 /// segments with an event, which is where a log can be cut.
@@ -860,6 +884,24 @@ fn a_peer_of_whose_log_a_repair_leaves_nothing_joins_through_the_members_that_it
     let bob = game.enter("bob", None);
     let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a contact")]
+fn known_issue_such_a_peer_waits_if_those_members_have_gone() {
+    let (game, _) = in_time(part_within_a_burst);
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    bob.stop().wait();
+    assert!(repair(&game.dir.path().join("bob")).unwrap().unwrap().needs_contact);
+    let cat = game.enter("cat", Some(&ann));
+    ann.leave().wait().unwrap();
+    publish(&cat, &["the world goes on"]);
+    let bob = game.start("bob", None);
+    std::thread::sleep(Duration::from_secs(15));
+    assert!(bob.status().phase != Phase::Joining, "it waits for a contact");
 }
 
 /// Ann has the event, and no checkpoint there.
