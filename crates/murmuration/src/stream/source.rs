@@ -10,7 +10,7 @@ use crate::node::State;
 use crate::stream::clock::Clock;
 use crate::stream::feed::{Cursor, Deliveries, Feed};
 use crate::stream::places::Verdict;
-use crate::{Bookmark, GivenUp, HistoryId, Stopped, lock};
+use crate::{Bookmark, GivenUp, HistoryId, Position, Stopped, lock};
 
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
 /// one that can reach anybody in that history hears within a few heartbeats.
@@ -61,10 +61,14 @@ impl Source {
             live_since = is_live.then(|| live_since.unwrap_or(now));
             let has_been_live_for = |time| live_since.is_some_and(|since| now >= since + time);
             // A peer that is behind may have a checkpoint still to come at its last position.
-            let is_early =
-                place.position == head && !has_been_live_for(round * LIVE_LAG.0 + LIVE_LAG.1);
+            let is_level = has_been_live_for(round * LIVE_LAG.0 + LIVE_LAG.1);
+            let is_early = place.position == head && !is_level;
             match self.state.verify(place).await {
                 Ok(Verdict::Stands(it)) if is_settled || place.checksum.is_some() => return Ok(it),
+                // A checksum comes from an event that was sealed, and no other peer seals any for this one's world.
+                Ok(Verdict::Ahead) if is_level && place.checksum.is_some() && self.sits_alone() => {
+                    return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
+                }
                 Ok(Verdict::Stands(_) | Verdict::Ahead) => {}
                 Ok(Verdict::Unheard(history)) => {
                     self.wait_to_hear(history, has_been_live_for(TIME_TO_HEAR))?
@@ -88,6 +92,11 @@ impl Source {
             };
             changed.map_err(|_| self.state.why_stopped())?;
         }
+    }
+
+    fn sits_alone(&self) -> bool {
+        let council = lock(&self.state.peer).status(self.state.now()).council;
+        council.seated && council.seats == 1
     }
 
     /// Has the folder say that a reader is told of world time, and keep every round whose time it can be told.

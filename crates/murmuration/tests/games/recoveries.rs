@@ -242,6 +242,18 @@ fn after_a_trusted_start_positions_need_their_checksums_for_good() {
     assert_eq!(next(&mut ann.subscribe(stream.bookmark())).unwrap(), "on we go");
 }
 
+#[test]
+fn a_lone_host_refuses_a_place_from_past_the_end_of_its_backup_although_it_never_gets_as_far() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let mut stream = ann.subscribe(Bookmark { position: Position(20), ..ann.place() });
+    let told = stream.next_timeout(Duration::from_secs(20)).err();
+    assert!(
+        matches!(told, Some(Stopped::GivenUp(GivenUp { needs_repair: false, .. }))),
+        "{told:?}"
+    );
+}
+
 /// The folder was only moved, so no event was given up.
 #[test]
 #[should_panic(expected = "a position that it has served is refused")]
