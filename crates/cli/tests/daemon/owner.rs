@@ -279,6 +279,43 @@ fn a_peer_that_is_started_after_its_ban_stops_and_says_why() {
     world.fails(&format!("{run} killed"), "revoked");
 }
 
+/// A host that is paused just after its only guest was banned, and that guest.
+fn pause_after_a_ban(world: &World) -> (Peer, Peer) {
+    let host = world.found("host");
+    let guest = world.join("guest", &host).seated();
+    let key = world.succeeds("id --data guest");
+    world.orders(&format!("world ban --world world --data guest --player {key}"));
+    host.process.signal("STOP");
+    (host, guest)
+}
+
+#[test]
+fn a_banned_voter_stays_for_as_long_as_its_seat_is_needed() {
+    let world = World::with("--round-ms 100");
+    let (host, mut guest) = pause_after_a_ban(&world);
+    // A player that quits gives up after 20 s at most.
+    std::thread::sleep(std::time::Duration::from_secs(22));
+    assert!(guest.process.0.try_wait().unwrap().is_none(), "it has gone with its seat");
+    let status = guest.status();
+    assert!(status["reason"].as_str().unwrap().contains("need its seat"), "{status}");
+    host.process.signal("CONT");
+    assert_stops(guest, "revoked");
+    accepted(&host, b"alone");
+}
+
+#[test]
+fn it_stops_when_it_is_told_to_and_says_that_it_is_needed_back() {
+    let world = World::with("--round-ms 100");
+    let (host, guest) = pause_after_a_ban(&world);
+    let flags = format!("--join {}", host.contact);
+    guest.process.signal("TERM");
+    assert_stops(guest, "may need it back");
+    let guest = world.start("guest", &flags);
+    host.process.signal("CONT");
+    assert_stops(guest, "revoked");
+    accepted(&host, b"alone");
+}
+
 #[test]
 fn doctor_finds_what_would_keep_a_peer_from_starting() {
     let world = World::with("--round-ms 20 --certified");

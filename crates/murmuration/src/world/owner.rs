@@ -237,6 +237,8 @@ pub(crate) struct Standing {
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
+    /// Whether anyone has done so since the last word from any peer.
+    is_turned_away: bool,
     /// Since when they have said that it is barred, with no other word from anyone.
     shunned_since: Option<Instant>,
     /// Set once its own history says so.
@@ -259,6 +261,7 @@ impl Standing {
             me: (me, validity),
             believed: options.join.iter().map(|contact| contact.id()).collect(),
             has_warned: false,
+            is_turned_away: false,
             shunned_since: None,
             barred,
             started_barred: barred.map(|_| Instant::now()),
@@ -275,6 +278,11 @@ impl Standing {
         self.barred.is_some() && !listens && peer.given_up().is_none()
     }
 
+    /// Whether it is barred, and the world has gone on without it: members close no link to a seat that they need.
+    pub fn is_shut_out(&self) -> bool {
+        self.barred.is_some() && self.is_turned_away
+    }
+
     /// Passes the core's gate and founding on to the transport.
     pub fn follow(&mut self, peer: &Peer) {
         if let Some(founding) = peer.founding() {
@@ -288,11 +296,12 @@ impl Standing {
     }
 
     pub fn spoken_to(&mut self) {
-        self.shunned_since = None;
+        (self.is_turned_away, self.shunned_since) = (false, None);
     }
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
     pub fn turned_away(&mut self, by: PeerId, why: Barred, roots: &Roots) -> Result<(), Stopped> {
+        self.is_turned_away = true;
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
         }
