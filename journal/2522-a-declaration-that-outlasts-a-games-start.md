@@ -11,4 +11,4 @@
 **Tests.** `guests_lose_their_say…` and `so_they_do_when_a_seat_is_started_again…` in [`splits.rs`](../crates/core/tests/stories/splits.rs).
 The second passed without the fix as it was first written: its seats had already repeated a hash that was sealed, and so no longer said that they waited.
 
-**Attacks.** An independent model that tested this on real daemons found that the withdrawn report counted as a third game, so that two games of four seats sealed nothing for a minute. Ledger version 2 no longer counts it (`a_seat_that_has_withdrawn…`). Version 1 still does.
+**Attacks.** An independent model that tested this on real daemons found that the withdrawn report counted as a third game, so that two games of four seats sealed nothing for a minute. Ledger version 2 no longer counts it (`a_seat_that_has_withdrawn…`). Version 1 still does (`known_issue_in_version_1_it_is_waited_for`).

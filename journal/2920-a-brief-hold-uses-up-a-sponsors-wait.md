@@ -10,4 +10,6 @@
 
 **Test.** `a_brief_hold_does_not_use_up…` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs). The fuzzer's seed 2000196 and the scenario `growth` still pass. The fix was not run on real daemons.
 
-**What is left,** from reading. A hold whose application is dropped, or sealed through another sponsor, still counts toward the next wait.
+**The first cure was too narrow.** A hold whose application was dropped, or sealed through another sponsor, still counted toward the next wait. We found that by reading, and both forms then stopped a simulated world.
+The sponsor now keeps the application that it last held, and asks in each round whether that would still be unsafe. The wait ends when it would not. To end it with the application would undo the bound, since each is held for only 12 rounds.
+The test is `nor_does_a_hold_whose_application_is_dropped…`.

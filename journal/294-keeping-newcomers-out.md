@@ -31,3 +31,6 @@ Three older stories that need over 512 made-up followers now have a voter sponso
 
 **Still open: made-up voters' hellos.** In a world that names no voters and needs no certificates, 400 made-up voters with two-faced hellos keep a restarted voter from publishing.
 Until they are ready they look like newcomers, and the same player could seat them and stop the world. The test is `known_issue_a_crowd_of_made_up_voters_hellos…` in [`ghosts.rs`](../crates/core/tests/stories/ghosts.rs).
+
+**Still open: false sources.** A peer that knows no running voter or contact has nobody to prefer to made-up followers that claim its rounds. In simulation, such a guest was live after 3.5 s with only a friend to serve it, and still replayed after a minute among 400 of them.
+With a running contact, a stream of strangers cost it only 6 s. The test is `known_issue_false_sources…` in the same file.

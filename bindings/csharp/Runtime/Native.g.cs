@@ -617,7 +617,7 @@ namespace Murmuration
         /// </summary>
         AwaitingPlace,
         /// <summary>
-        ///  following the world, and going off the roster to join again: its vote key is new, or an earlier run began to leave
+        ///  following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it hands its seat back to the named voters
         /// </summary>
         Rejoining,
         /// <summary>

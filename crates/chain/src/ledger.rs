@@ -297,6 +297,11 @@ impl Ledger {
         !self.voters.is_empty()
     }
 
+    /// Whether the owner has named this peer as a voter, or has named nobody.
+    pub fn may_join_as_voter(&self, id: PeerId) -> bool {
+        self.voters.is_empty() || self.voters.contains(&id)
+    }
+
     /// How many members there will be once every sealed change has taken effect.
     pub fn members(&self) -> usize {
         self.roster.staying()
@@ -575,7 +580,7 @@ impl Ledger {
     ) -> Result<(), FalseKey> {
         if let Change::Join(it) = change
             && it.vote_key.is_some()
-            && !(self.voters.is_empty() || self.voters.contains(&it.contact.id) || author == OWNER)
+            && !(self.may_join_as_voter(it.contact.id) || author == OWNER)
         {
             return Ok(());
         }

@@ -5,6 +5,7 @@
 
 use crate::chain::change::Application;
 use crate::chain::ledger::{Foreseen, Ledger};
+use crate::chain::roster::Member;
 use crate::net::Net;
 use crate::net::link::Link;
 use crate::params::{QUIET_BATCH, WINDOW};
@@ -40,6 +41,19 @@ pub(crate) fn has_quorum(
     can_vote: impl Fn(PeerId) -> bool,
 ) -> bool {
     has_quorum_after(ledger, (&[], going), settings, can_vote)
+}
+
+/// Whether a member votes only because a recovery has seated it, and the voters that the world names can go on alone.
+pub(crate) fn is_relieved(net: &Net, ledger: &Ledger, member: &Member) -> bool {
+    if !member.is_voter() || ledger.may_join_as_voter(member.contact.id) {
+        return false;
+    }
+    let voters = ledger.roster.voters().map(|(_, it)| it.contact.id);
+    let guests = voters.filter(|&it| !ledger.may_join_as_voter(it));
+    let going = Vec::from_iter(guests.chain(leavers(net, ledger)));
+    let can_vote = |peer| net.find(peer).is_some_and(|id| is_able(net, ledger, &net[id]));
+    ledger.roster.candidates().any(|(_, it)| !going.contains(&it.contact.id))
+        && has_quorum(ledger, (&going, ledger.succession.settings()), can_vote)
 }
 
 /// Whether these applicants may take its quorum from a world of few voters, by the seats that have been heard `since`

@@ -67,6 +67,17 @@ impl Peer {
         Self::start(config, (shared, LedgerVersion::NEXT), recovered, seed, now)
     }
 
+    /// The same, as the release that knows [`LedgerVersion::V1`] at most, and so keeps its world there.
+    pub fn outdated(
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        Self::start(config, (shared, LedgerVersion::V1), recovered, seed, now)
+    }
+
     /// Has it go on as before when it sees votes of its key that it has not cast.
     pub fn be_liar(&mut self) {
         self.restart.be_liar();

@@ -2,6 +2,7 @@
 //!
 //! The ledger ignores such a peer's application if it has a vote key, and only the owner's recovery can seat it. So it
 //! holds its key back, except to countersign a recovery and for as long as the roster then lists it as a voter.
+//! Once the named voters can go on alone, it leaves and joins again without the key.
 
 use super::Peer;
 use crate::types::VoteSecret;

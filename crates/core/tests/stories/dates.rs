@@ -162,7 +162,16 @@ fn nor_is_a_ban_sealed_whose_player_becomes_the_only_voter_while_it_waits() {
 
 #[test]
 fn of_two_bans_of_the_last_two_voters_the_refused_one_never_takes_effect() {
-    let mut village = open_world(0);
+    ban_the_last_two_voters(open_world(0));
+}
+
+#[test]
+#[should_panic(expected = "a refused ban is sealed")]
+fn known_issue_in_version_1_the_refused_one_takes_effect() {
+    ban_the_last_two_voters(Village::in_version_1(3, |_| {}));
+}
+
+fn ban_the_last_two_voters(mut village: Village) {
     village.with(2, Peer::leave);
     village.run(20.0);
     let commands = [1, 0].map(|player| ban(&village, player, TODAY_S));

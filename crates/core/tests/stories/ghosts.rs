@@ -3,7 +3,7 @@
 use murmuration_core::wire::{
     Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Parcel, ParcelId,
 };
-use murmuration_core::{Identity, Phase, Round};
+use murmuration_core::{Identity, Peer, Phase, Round};
 
 use crate::forgery::{make_up, make_up_members, round_under_way, tell};
 use crate::village::{Village, identity};
@@ -162,23 +162,58 @@ fn catches_up_among_made_up_followers(sponsor: usize) {
         village.run(0.1);
     }
     village.start(3, 0);
+    let is_live = gets_live_among(&mut village, (3, 0), &puppets);
+    assert!(is_live, "for a minute it has asked only made-up followers");
+}
+
+/// Whether a peer is live within a minute, in which the puppets keep claiming what a true voter has.
+fn gets_live_among(
+    village: &mut Village,
+    (peer, voter): (usize, usize),
+    puppets: &[Identity],
+) -> bool {
     let flags = Flags { needs_you: true, serving: true, ..Flags::default() };
-    for step in 0..600 {
+    (0..600).any(|step| {
         let (mut datagram, head) =
-            (Vec::new(), village.with(0, |peer, now| peer.status(now).round));
+            (Vec::new(), village.with(voter, |peer, now| peer.status(now).round));
         let (sent, number) = ((village.now.0 / 250) as u16, step as u8);
         let (echo, uplink) = (Some(sent.wrapping_sub(4)), u8::MAX);
         let claim = Heartbeat { flags, number, sent, echo, head, uplink, ..Heartbeat::default() };
         Frame::Heartbeat(claim).write(&mut datagram);
         for key in puppets.iter().cycle().skip(10 * step).take(50) {
-            village.with(3, |peer, now| peer.handle_datagram(now, key.id(), &datagram));
+            village.with(peer, |peer, now| peer.handle_datagram(now, key.id(), &datagram));
         }
         village.run(0.1);
-        if village.phase(3) == Phase::Live {
-            return;
+        village.phase(peer) == Phase::Live
+    })
+}
+
+/// The host hands over to another voter while a guest is away. Of those that the guest knows, only a friend still runs.
+#[test]
+#[should_panic(expected = "it still replays")]
+fn known_issue_false_sources_hold_up_a_guest_that_knows_no_running_voter() {
+    for liars in [0, 400] {
+        let (guest, friend, heir) = (1, 2, 3);
+        let mut village = Village::with_settings(3, |it| {
+            it.world.voters = vec![identity(0).id(), identity(heir).id()];
+            it.followers.extend([guest, friend]);
+        });
+        let puppets = make_up(&mut village, friend, liars);
+        village.run(2.0);
+        village.cut_power(guest);
+        village.add(0);
+        village.settle();
+        village.with(0, Peer::leave);
+        for _ in 0..200 {
+            village.publish(heir, "a trade").unwrap();
+            village.run(0.1);
         }
+        assert!(village.houses[0].left);
+        village.start(guest, 0);
+        let is_live = gets_live_among(&mut village, (guest, heir), &puppets);
+        assert!(is_live || liars > 0, "it needs no liars");
+        assert!(is_live, "it still replays");
     }
-    panic!("for a minute it has asked only made-up followers");
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! No leave, join, ban or change of the settings should hand a running world to a council that cannot vote.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{Amendment, Date, OwnerCommand, Peer, Phase, Revocation};
 
 use crate::owner::{OWNER, enact, members};
@@ -224,8 +228,7 @@ fn known_issue_newcomers_with_different_sponsors_raise_the_quorum_of_a_world_wit
 }
 
 #[test]
-#[should_panic(expected = "the host holds")]
-fn known_issue_a_guest_that_recovered_the_world_keeps_its_seat_beside_the_named_host() {
+fn a_guest_that_recovered_the_world_gives_its_seat_back_to_the_named_host() {
     let mut village = Village::with_settings(1, |it| it.world.voters = vec![identity(HOST).id()]);
     let guest = village.add(HOST);
     village.run(10.0);
@@ -240,6 +243,69 @@ fn known_issue_a_guest_that_recovered_the_world_keeps_its_seat_beside_the_named_
     village.kill(guest);
     village.run(30.0);
     assert!(village.phase(HOST) == Phase::Live, "the host holds");
+}
+
+/// A guest has recovered a world whose named voters have all crashed. Returns that guest too.
+fn recovered_at_a_guest(named: usize) -> (Village, usize) {
+    let mut village = Village::with_settings(named, |it| {
+        it.world.voters = (0..named).map(|index| identity(index).id()).collect();
+    });
+    let guest = village.add(HOST);
+    village.run(10.0);
+    village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+    (0..named).for_each(|index| village.kill(index));
+    village.run(5.0);
+    crate::owner::begin_recovery(&mut village, guest);
+    village.run(20.0);
+    (village, guest)
+}
+
+#[test]
+fn that_guest_plays_on_with_no_gap_and_can_recover_the_world_again() {
+    for named in [1, 3] {
+        let (mut village, guest) = recovered_at_a_guest(named);
+        for _ in 0..2 {
+            assert!(plays(&mut village, guest, 10), "it keeps its seat while it is alone");
+            for index in 0..named {
+                village.swap_disk(index, Vec::new());
+                village.start(index, guest);
+            }
+            let mut accepted = 0;
+            for _ in 0..100 {
+                accepted += usize::from(village.accepts(guest, "meanwhile"));
+                village.run(0.3);
+            }
+            assert!(village.accepts(guest, "a guest again") && village.accepts(HOST, "the host"));
+            village.run(1.0);
+            assert_eq!(status(&mut village, guest).council.seats, named);
+            let story = village.story(guest);
+            let new = story.iter().rev().take_while(|it| *it != "a move");
+            assert_eq!(new.count(), accepted + 2);
+            assert!(village.houses[guest].gaps.is_empty());
+            village.assert_one_world(0..named + 1);
+            (0..named).for_each(|index| village.kill(index));
+            village.run(5.0);
+            crate::owner::begin_recovery(&mut village, guest);
+            village.run(20.0);
+        }
+    }
+}
+
+#[test]
+fn that_guest_may_be_restarted_at_any_point_of_the_handover() {
+    for seconds in 1..20 {
+        let (mut village, guest) = recovered_at_a_guest(1);
+        village.swap_disk(HOST, Vec::new());
+        village.start(HOST, guest);
+        village.run(f64::from(seconds));
+        village.cut_power(guest);
+        village.run(2.0);
+        village.start(guest, HOST);
+        village.run(40.0);
+        assert!(village.accepts(guest, "back"), "after {seconds} s: {}", village.reason(guest));
+        assert!(!status(&mut village, guest).council.seated, "after {seconds} s");
+        village.assert_one_world(0..2);
+    }
 }
 
 #[test]
@@ -262,5 +328,50 @@ fn a_brief_hold_does_not_use_up_a_sponsors_wait_for_the_dead() {
         village.cut_power(second);
         village.run(40.0);
         assert_eq!(village.phase(HOST), Phase::Live, "{}", village.reason(HOST));
+    }
+}
+
+#[test]
+fn nor_does_a_hold_whose_application_is_dropped_or_sealed_through_another_sponsor() {
+    for has_other_sponsor in [false, true] {
+        let mut village = Village::of(9);
+        let first = village.add(HOST);
+        let applies = Rc::new(Cell::new(false));
+        let seen = applies.clone();
+        village.forger = Some(Box::new(move |from, _, frame| {
+            let is_it = from == first && matches!(frame, Frame::Message(Message::Apply(_)));
+            seen.set(seen.get() || is_it);
+        }));
+        village.cut.extend((1..9).map(|it| (it, first)));
+        // The host does not hear four seats from just before the application until it has dropped that.
+        village.cut.extend((5..9).map(|it| (it, HOST)));
+        while !applies.get() {
+            village.run(0.01);
+        }
+        village.run(0.1);
+        village.cut.retain(|it| it.1 == HOST);
+        village.isolate(&[first]);
+        village.run(1.5);
+        village.cut.clear();
+        if has_other_sponsor {
+            village.cut.extend([(HOST, first), (first, HOST)]);
+            village.run(6.0);
+            assert_eq!(members(&mut village, HOST), 10);
+            village.cut.clear();
+            village.with(first, Peer::leave);
+        } else {
+            village.cut_power(first);
+            village.run(6.0);
+        }
+        village.run(13.0);
+        assert_eq!(members(&mut village, HOST), 9);
+        (5..9).for_each(|index| village.cut_power(index));
+        village.run(0.5);
+        let second = village.add(HOST);
+        village.cut.extend((1..9).map(|it| (it, second)));
+        village.run(8.0);
+        village.cut_power(second);
+        village.run(40.0);
+        assert_eq!(village.phase(HOST), Phase::Live, "another sponsor: {has_other_sponsor}");
     }
 }

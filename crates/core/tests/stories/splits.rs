@@ -478,11 +478,28 @@ fn seats_that_have_shown_no_game_do_not_count_as_games() {
 
 #[test]
 fn a_seat_that_has_withdrawn_its_declaration_is_no_third_game_to_wait_for() {
-    let mut village = declared_once(4, 2);
+    assert_eq!(seal_beside_a_withdrawn_declaration(declared_once(4, 2)), Some((2, 'a')));
+}
+
+#[test]
+#[should_panic(expected = "two games seal nothing")]
+fn known_issue_in_version_1_it_is_waited_for() {
+    let mut village = Village::in_version_1(4, |it| {
+        it.world.voters = (0..4).map(|index| identity(index).id()).collect();
+        it.followers.extend(4..255);
+    });
+    (0..2).for_each(|_| _ = village.add(0));
+    village.settle();
+    (0..4).for_each(|index| assert_eq!(fetch(&mut village, index, u64::MAX), None));
+    assert!(seal_beside_a_withdrawn_declaration(village).is_some(), "two games seal nothing");
+}
+
+/// One of four declared seats withdraws, and two others then store a snapshot. Returns what is sealed 15 s later.
+fn seal_beside_a_withdrawn_declaration(mut village: Village) -> Option<(u64, char)> {
     play(&mut village, 1, "----a");
     village.run(15.0);
     assert_eq!(fetch(&mut village, 2, 0), None);
     play(&mut village, 2, "aa");
     village.run(15.0);
-    assert_eq!(sealed(&mut village), Some((2, 'a')));
+    sealed(&mut village)
 }

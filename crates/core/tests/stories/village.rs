@@ -94,6 +94,8 @@ pub struct Village {
     pub counterfeit: bool,
     /// The peers that next start as a later release.
     pub updated: BTreeSet<usize>,
+    /// The others next start as the release before, which keeps a world in ledger version 1.
+    pub is_outdated: bool,
     /// The peers that are declared to run no game.
     pub servers: BTreeSet<usize>,
     /// The peers that have no vote key.
@@ -155,6 +157,7 @@ impl Village {
             more_contacts: Vec::new(),
             counterfeit: false,
             updated: BTreeSet::new(),
+            is_outdated: false,
             servers: BTreeSet::new(),
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
@@ -203,6 +206,16 @@ impl Village {
         village
     }
 
+    /// A world that stays in ledger version 1, founded with `size` voters that are all live.
+    pub fn in_version_1(size: usize, prepare: impl FnOnce(&mut Self)) -> Self {
+        let mut village = Self::founded((LedgerVersion::V1, Line::Weak), size, 0, |it| {
+            it.is_outdated = true;
+            prepare(it);
+        });
+        village.settle();
+        village
+    }
+
     /// Starts a new peer that joins through `via`.
     pub fn add(&mut self, via: usize) -> usize {
         let index = self.houses.len();
@@ -242,7 +255,11 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        let start = if self.updated.contains(&index) { Peer::updated } else { Peer::simulated };
+        let start = match self.updated.contains(&index) {
+            true => Peer::updated,
+            false if self.is_outdated => Peer::outdated,
+            false => Peer::simulated,
+        };
         house.peer =
             Some(start(config, self.shared.clone(), recovered, seed, now).expect("it starts"));
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {

@@ -8,6 +8,15 @@ use crate::members::next_council;
 use crate::timeouts;
 use crate::types::Time;
 
+/// A sponsor's wait for the silent to be heard or evicted. It outlasts the applications that it drops.
+pub(super) struct Wait {
+    began: Time,
+    /// When it last found an application unsafe.
+    renewed: Time,
+    /// That application and those that it had just published, and when it came.
+    cause: (Vec<Application>, Time),
+}
+
 impl Membership {
     /// Takes an application that came at the time `since`. Returns the change to publish, unless that must wait.
     pub fn sponsor(
@@ -25,7 +34,7 @@ impl Membership {
             let coming = Vec::from_iter(earlier.chain([&application]).cloned());
             if !next_council::may_stop(net, ledger, cx.me, (&coming, since)) {
                 self.holding_back = None;
-            } else if self.holds_on(cx) {
+            } else if self.holds_on(cx, (coming, since)) {
                 self.held_back.entry(id).or_insert((application, since));
                 return None;
             }
@@ -35,16 +44,23 @@ impl Membership {
     }
 
     /// Whether the silent may yet be evicted. A seat that is heard and never able must not keep everyone out.
-    fn holds_on(&mut self, Context { net, .. }: &Context) -> bool {
-        let longest = net.duration(timeouts::EVICT_BEFORE_COMMAND);
-        let spell = self.holding_back.filter(|&(_, last)| net.now.since(last) < longest);
-        let first = spell.map_or(net.now, |(first, _)| first);
-        self.holding_back = Some((first, net.now));
-        net.now.since(first) < longest
+    fn holds_on(&mut self, Context { net, .. }: &Context, cause: (Vec<Application>, Time)) -> bool {
+        let began = self.holding_back.as_ref().map_or(net.now, |it| it.began);
+        self.holding_back = Some(Wait { began, renewed: net.now, cause });
+        net.now.since(began) < net.duration(timeouts::EVICT_BEFORE_COMMAND)
+    }
+
+    /// Ends the wait once its cause has gone, whatever became of the application, so that the next has its full time.
+    fn review_wait(&mut self, Context { net, me, .. }: &Context, ledger: &Ledger) {
+        self.holding_back.take_if(|Wait { renewed, cause: (coming, since), .. }| {
+            net.now.since(*renewed) >= net.duration(timeouts::EVICT_BEFORE_COMMAND)
+                || !next_council::may_stop(net, ledger, *me, (coming, *since))
+        });
     }
 
     /// The applications that need wait no longer. One that has waited in vain is dropped, and its peer applies again.
     pub(super) fn release_applications(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
+        self.review_wait(cx, ledger);
         let is_wanted = |(application, since): &(Application, Time)| {
             cx.net.now.since(*since) < cx.net.duration(timeouts::HEAR_EVERYONE)
                 && ledger.roster.has_use_for(application)
