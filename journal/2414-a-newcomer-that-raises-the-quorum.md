@@ -17,10 +17,10 @@ The first form counted any seat that had been heard lately. It passed the story 
 
 **Cost.** A join that raises the quorum waits for the next heartbeats, or for the evictions. On real daemons that newcomer was live after 16 s, among nine and among three.
 
-**What is left.** A crash just after the join is one more than ten voters bear. Two sponsors do not see each other's applications until those are sealed.
+**What is left.** A crash just after the join is one more than ten voters bear.
 
 **Test.** `a_join_waits_for_a_council_that_can_vote` in [`next_councils.rs`](../crates/core/tests/stories/next_councils.rs), which was the expected failure, and `so_does_one_that_comes_before_anyone_has_noticed_a_crash`.
 
 **Two faults of the first cure.** Its wait had no bound, so on the fuzzer's seed 2000196 one seat that was heard and never able kept eleven newcomers out. A sponsor now holds applications back for 250 rounds at most.
 It also waited for new heartbeats when every seat had just been heard. That shifted the scenario `growth` onto a course in which four calls were refused, 5 to 10 s before its end. Those refusals were not traced. A seat that was heard in the two rounds before the application now counts.
-[2858](2858-joins-through-several-sponsors.md) has what is left.
+[2858](2858-joins-through-several-sponsors.md) has the case of several sponsors.

@@ -8,7 +8,7 @@ use crate::chain::ledger::{Foreseen, Ledger};
 use crate::chain::roster::Member;
 use crate::net::Net;
 use crate::net::link::Link;
-use crate::params::{QUIET_BATCH, WINDOW};
+use crate::params::{FULL_MESH, QUIET_BATCH, WINDOW};
 use crate::timeouts;
 use crate::types::{CouncilSettings, PeerId, Time};
 
@@ -72,7 +72,25 @@ pub(crate) fn may_stop(
         let councils = ledger.councils_after((coming, &[]), settings);
         councils.iter().map(|it| it.council.thresholds().quorum()).max()
     };
-    quorum(coming) > quorum(&[]) && !has_quorum_after(ledger, (coming, &[]), settings, can_vote)
+    let stops = |coming| {
+        quorum(coming) > quorum(&[]) && !has_quorum_after(ledger, (coming, &[]), settings, can_vote)
+    };
+    let all = with_unseen(net, ledger, coming);
+    stops(coming) || (all.len() > coming.len() && stops(&all))
+}
+
+/// These applications, and as many again for each other voter that runs. No sponsor sees the others' until they are
+/// sealed, but if each allows for that many, the one that has the most has allowed for them all.
+fn with_unseen(net: &Net, ledger: &Ledger, coming: &[Application]) -> Vec<Application> {
+    let runs = |it: &Member| net.find(it.contact.id).is_some_and(|id| is_willing(net, &net[id]));
+    let others = ledger.roster.voters().filter(|(_, it)| runs(it)).count();
+    let count = (others * coming.len()).min(FULL_MESH);
+    let unseen = coming.iter().cycle().take(count).zip(1..).map(|(it, number): (_, u8)| {
+        let mut twin = it.clone();
+        twin.contact.id.0[0] ^= number;
+        twin
+    });
+    coming.iter().cloned().chain(unseen).collect()
 }
 
 fn has_quorum_after(

@@ -209,8 +209,7 @@ fn a_newcomer_that_hears_nothing_does_not_hold_the_founders_clock_back() {
 }
 
 #[test]
-#[should_panic(expected = "the world holds")]
-fn known_issue_newcomers_with_different_sponsors_raise_the_quorum_of_a_world_with_dead_voters() {
+fn newcomers_with_different_sponsors_do_not_raise_the_quorum_of_a_world_with_dead_voters() {
     for wait in 0..8 {
         let mut village = Village::of(7);
         village.run(f64::from(wait) * 0.4);
