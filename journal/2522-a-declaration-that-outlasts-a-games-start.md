@@ -11,7 +11,7 @@
 **Tests.** `guests_lose_their_say…` and `so_they_do_when_a_seat_is_started_again…` in [`splits.rs`](../crates/core/tests/stories/splits.rs).
 The second passed without the fix as it was first written: its seats had already repeated a hash that was sealed, and so no longer said that they waited.
 
-**Attacks.** An independent model that tested this on real daemons found that the withdrawn report counted as a third game, so that two games of four seats sealed nothing for a minute. Ledger version 2 no longer counts it (`a_seat_that_has_withdrawn…`). Version 1 still does.
+**Attacks.** An independent model that tested this on real daemons found that the withdrawn report counted as a third game, so that two games of four seats sealed nothing for a minute. Ledger version 2 no longer counts it (`a_seat_that_has_withdrawn…`). Version 1 still does (`known_issue_in_version_1_it_is_waited_for`).
 
 **Two more ways**, which an independent model that tested the packages found on real daemons. In both, one guest's made-up state was sealed and given to a newcomer.
 A game that started from its seat's own snapshot left the declaration standing, since the core heard only of calls that the disk could not answer. It now hears of all. And no call ever ended `--no-game`. Now the game's first one does, until the next start.

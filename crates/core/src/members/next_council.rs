@@ -5,9 +5,10 @@
 
 use crate::chain::change::Application;
 use crate::chain::ledger::{Foreseen, Ledger};
+use crate::chain::roster::Member;
 use crate::net::Net;
 use crate::net::link::Link;
-use crate::params::{QUIET_BATCH, WINDOW};
+use crate::params::{FULL_MESH, QUIET_BATCH, WINDOW};
 use crate::timeouts;
 use crate::types::{CouncilSettings, PeerId, Time};
 
@@ -42,6 +43,19 @@ pub(crate) fn has_quorum(
     has_quorum_after(ledger, (&[], going), settings, can_vote)
 }
 
+/// Whether a member votes only because a recovery has seated it, and the voters that the world names can go on alone.
+pub(crate) fn is_relieved(net: &Net, ledger: &Ledger, member: &Member) -> bool {
+    if !member.is_voter() || ledger.may_join_as_voter(member.contact.id) {
+        return false;
+    }
+    let voters = ledger.roster.voters().map(|(_, it)| it.contact.id);
+    let guests = voters.filter(|&it| !ledger.may_join_as_voter(it));
+    let going = Vec::from_iter(guests.chain(leavers(net, ledger)));
+    let can_vote = |peer| net.find(peer).is_some_and(|id| is_able(net, ledger, &net[id]));
+    ledger.roster.candidates().any(|(_, it)| !going.contains(&it.contact.id))
+        && has_quorum(ledger, (&going, ledger.succession.settings()), can_vote)
+}
+
 /// Whether these applicants may take its quorum from a world of few voters, by the seats that have been heard `since`
 /// the last applied, or just before. A council bears the liars among all voters, so they can raise the quorum before they have seats.
 pub(crate) fn may_stop(
@@ -58,7 +72,25 @@ pub(crate) fn may_stop(
         let councils = ledger.councils_after((coming, &[]), settings);
         councils.iter().map(|it| it.council.thresholds().quorum()).max()
     };
-    quorum(coming) > quorum(&[]) && !has_quorum_after(ledger, (coming, &[]), settings, can_vote)
+    let stops = |coming| {
+        quorum(coming) > quorum(&[]) && !has_quorum_after(ledger, (coming, &[]), settings, can_vote)
+    };
+    let all = with_unseen(net, ledger, coming);
+    stops(coming) || (all.len() > coming.len() && stops(&all))
+}
+
+/// These applications, and as many again for each other voter that runs. No sponsor sees the others' until they are
+/// sealed, but if each allows for that many, the one that has the most has allowed for them all.
+fn with_unseen(net: &Net, ledger: &Ledger, coming: &[Application]) -> Vec<Application> {
+    let runs = |it: &Member| net.find(it.contact.id).is_some_and(|id| is_willing(net, &net[id]));
+    let others = ledger.roster.voters().filter(|(_, it)| runs(it)).count();
+    let count = (others * coming.len()).min(FULL_MESH);
+    let unseen = coming.iter().cycle().take(count).zip(1..).map(|(it, number): (_, u8)| {
+        let mut twin = it.clone();
+        twin.contact.id.0[0] ^= number;
+        twin
+    });
+    coming.iter().cloned().chain(unseen).collect()
 }
 
 fn has_quorum_after(
