@@ -9,6 +9,7 @@ use crate::chain::parcel::{
     HELLO_INDEX, Header, MAX_HELLO_BYTES, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId,
 };
 use crate::context::Context;
+use crate::gossip::children::is_starved;
 use crate::gossip::pool::{Novelty, Pool};
 use crate::gossip::push::{Ball, Gossip};
 use crate::net::link::LinkId;
@@ -212,7 +213,9 @@ impl Spread {
             open.suggestions.on_parcel(&mut open.pool, name, attempt);
             // A publisher that the hubs have failed gossips its parcels, well ahead of their round.
             if ahead >= net.round * WATCHED_ROUNDS && !name.is_suggestion() {
-                if is_hub && draft::is_watched(parcel, cx.sample_seed, council) {
+                if is_hub
+                    && draft::is_watched(&parcel.hash, cx.sample_seed, council, is_starved(net))
+                {
                     open.admissions.admit(parcel, None);
                 }
                 if ahead >= net.round * params::EARLY_ROUNDS {
