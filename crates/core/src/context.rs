@@ -10,7 +10,8 @@ use crate::net::rate_limit::RateLimits;
 use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::store::record::Record;
-use crate::types::{Identity, LedgerVersion, PeerId, Ticket, Time, World};
+use crate::timeouts;
+use crate::types::{Identity, LedgerVersion, PeerId, Round, Ticket, Time, World};
 
 /// How often one peer may have a small message answered. Honest peers stay far below it.
 pub(crate) const REPLY_COST: Duration = Duration::from_millis(10);
@@ -80,6 +81,14 @@ impl Context {
         self.ticks.by((self.ticks.last + self.net.tick()).max(self.net.now));
     }
 
+    /// Begins a tick at this `head`, with rounds `unsealed`, and notes how late it is.
+    pub fn begin_tick(&mut self, head: Round, unsealed: u64) {
+        let (late, apart) = self.ticks.begin(&self.net);
+        let is_very_late = late > self.net.duration(timeouts::VERY_LATE_TICK);
+        self.net.cpu_lag.note(late, apart, unsealed);
+        self.net.cpu_lag.note_spell(is_very_late, apart, head);
+    }
+
     /// Brings the upkeep forward.
     pub fn hurry(&mut self) {
         (self.ticks.next, self.ticks.next_upkeep) = (self.net.now, self.net.now);
@@ -115,7 +124,7 @@ impl Ticks {
     }
 
     /// Begins a tick. Returns how late that is, and how long after the last.
-    pub fn begin(&mut self, net: &Net) -> (Duration, Duration) {
+    fn begin(&mut self, net: &Net) -> (Duration, Duration) {
         let delays = (net.now.since(self.next), net.now.since(self.last));
         (self.last, self.next) = (net.now, net.now + net.round);
         delays

@@ -17,7 +17,7 @@ use murmuration_core::{
     Time, World,
 };
 use murmuration_lab::check::judge;
-use murmuration_lab::history::History;
+use murmuration_lab::history::{History, millis};
 use murmuration_lab::report::Figures;
 use murmuration_lab::run::rehearse;
 use murmuration_lab::scenario::{Scenario, Scope, Target};
@@ -244,18 +244,50 @@ fn known_issue_a_peer_that_alone_is_starved_falls_behind() {
     assert_eq!(figures.misses, 0, "it falls behind");
 }
 
-#[test]
-fn a_peer_that_cannot_keep_up_holds_no_other_back() {
-    // The fault changes nothing, and only names the peer.
+/// The fault changes nothing, and only names the peer. Its famine begins 2 s into the load.
+static ONE_CANNOT_KEEP_UP: LazyLock<History> = LazyLock::new(|| {
     let text = "peers = 70\nseconds = 14\ncalm_s = 4\nchurn.per_minute = 0
         fault = [{ name = 'starved', at_s = 0, on.peers = [7], do.timer_speed = 1.0 }]";
-    let famine = Famine { share: 0.01, starved: vec![7] };
-    let history = run(&Scenario::parse(text).unwrap(), &famine, 2);
+    run(&Scenario::parse(text).unwrap(), &Famine { share: 0.01, starved: vec![7] }, 2)
+});
+
+#[test]
+fn a_peer_that_cannot_keep_up_holds_no_other_back() {
     let [starved, rest] = ["starved", "not starved"].map(|group| {
-        judge(&history, &Scope { group: Some(group.into()), ..Scope::default() }).figures
+        judge(&ONE_CANNOT_KEEP_UP, &Scope { group: Some(group.into()), ..Scope::default() }).figures
     });
     assert!(rest.owed_pairs > 0);
     assert_eq!((rest.misses, rest.hung_calls, starved.violations), (0, 0, 0));
+}
+
+/// How far into the load each try was made that had no answer for 40 rounds. Unlike `hung_calls`, this
+/// allows no time for the fault.
+fn unanswered_ms(history: &History) -> Vec<u32> {
+    let tries = history.calls.values().flat_map(|it| &it.unanswered);
+    tries.map(|&(made, _)| made - millis(history.plan.load.start)).collect()
+}
+
+/// By then the starved peer has had three late turns, of up to 1.5 s each.
+const NOTICED_MS: u32 = 5500;
+
+#[test]
+fn a_peer_that_cannot_keep_up_says_so_after_a_few_turns_and_refuses_calls_at_once() {
+    let history = &*ONE_CANNOT_KEEP_UP;
+    let unanswered = unanswered_ms(history);
+    assert!(unanswered.iter().all(|&it| it < NOTICED_MS), "{unanswered:?}");
+    let noticed = millis(history.plan.load.start) + NOTICED_MS;
+    let later = history.calls.values().filter(|it| it.peer == 7 && it.made >= noticed);
+    assert!(later.clone().count() > 20);
+    later.for_each(|it| assert!(it.found_not_live && it.refused_after <= 1, "{it:?}"));
+}
+
+#[test]
+#[should_panic(expected = "calls hang")]
+fn known_issue_calls_hang_that_a_peer_takes_just_as_it_begins_to_starve() {
+    let unanswered = unanswered_ms(&ONE_CANNOT_KEEP_UP);
+    let is_known = |it| (1000..NOTICED_MS).contains(it);
+    assert!(unanswered.iter().all(is_known), "it fails in a new way: {unanswered:?}");
+    assert!(unanswered.is_empty(), "calls hang");
 }
 
 #[test]

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use crate::params::WINDOW;
+use crate::types::Round;
 
 /// An idle machine's timers and a driver's rests make a tick up to this late.
 const PUNCTUAL: Duration = Duration::from_millis(10);
@@ -28,6 +29,15 @@ pub(crate) const SLOW_SEAL: Duration = Duration::from_secs(1);
 pub(crate) struct CpuLag {
     wait: Duration,
     pressure: f64,
+    spell: Option<Spell>,
+}
+
+/// The latest ticks, for as long as every one has been very late.
+struct Spell {
+    /// The head before the first of them.
+    head: Round,
+    length: Duration,
+    ticks: u32,
 }
 
 impl CpuLag {
@@ -46,6 +56,21 @@ impl CpuLag {
         if aim == 0.0 && self.pressure < 0.01 {
             self.pressure = 0.0;
         }
+    }
+
+    /// Takes a tick that came `apart` from the one before, which left this `head`.
+    pub fn note_spell(&mut self, is_very_late: bool, apart: Duration, head: Round) {
+        let spell = self.spell.take().unwrap_or(Spell { head, length: Duration::ZERO, ticks: 0 });
+        let (length, ticks) = (spell.length + apart, spell.ticks.saturating_add(1));
+        self.spell = is_very_late.then_some(Spell { length, ticks, ..spell });
+    }
+
+    /// How far the head has fallen behind the timer while every tick was very late. One such tick is only a pause.
+    pub fn ground_lost(&self, head: Round, round: Duration) -> Duration {
+        self.spell.as_ref().filter(|it| it.ticks > 1).map_or(Duration::ZERO, |spell| {
+            let applied = head.since(spell.head).try_into().unwrap_or(u32::MAX);
+            spell.length.saturating_sub(round.saturating_mul(applied))
+        })
     }
 
     pub fn is_felt(&self) -> bool {

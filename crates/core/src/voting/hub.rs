@@ -5,7 +5,7 @@ use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, ParcelSet};
 use crate::context::{Context, REPLY_COST};
 use crate::council::seat::Seat;
-use crate::net::link::{Link, LinkId};
+use crate::net::link::LinkId;
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
 use crate::order::round::OpenRound;
@@ -29,11 +29,10 @@ impl Voting {
     pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
-        let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
         if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
             self.resigned_until = net.now;
         } else if net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
-            && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
+            && net.most_have_time()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
