@@ -161,13 +161,13 @@ fn is_ours(sources: &Sources, module: &str, path: &[&str]) -> bool {
 /// Which module names which, as (importer, imported).
 type Imports = BTreeSet<(String, String)>;
 
-fn imports(sources: &Sources) -> Imports {
+/// A type's methods can be spread over its module's files, so each of those may name a module that `is_spread`.
+fn imports(sources: &Sources, is_spread: fn(&str) -> bool) -> Imports {
     let mut imports = Imports::new();
     for (module, code) in sources.iter().filter(|(module, _)| !module.is_empty()) {
         for path in paths_in(code).iter().filter(|path| is_ours(sources, module, path)) {
             let target = resolve(sources, module, path);
-            // A type's methods can be spread over its module's files, so each of those may name the module.
-            if target != *module && (target.is_empty() || target != parent(module)) {
+            if target != *module && !(target == parent(module) && is_spread(&target)) {
                 imports.insert((module.clone(), target));
             }
         }
@@ -206,23 +206,38 @@ fn fault(levels: Levels, imports: &Imports, (from, to): &(String, String)) -> Op
     }
 }
 
-fn faults(levels: Levels, sources: &Sources) -> Vec<String> {
-    let all = imports(sources);
+fn any_but_the_root(module: &str) -> bool {
+    !module.is_empty()
+}
+
+fn faults(levels: Levels, sources: &Sources, is_spread: fn(&str) -> bool) -> Vec<String> {
+    let all = imports(sources, is_spread);
     let describe =
         |it @ (from, to): &_| fault(levels, &all, it).map(|why| format!("{from} -> {to}: {why}"));
     all.iter().filter_map(describe).collect()
 }
 
+fn assert_layered((name, levels): (&str, Levels), is_spread: fn(&str) -> bool) {
+    let mut sources = Sources::from_iter(levels[0].iter().map(|&it| (it.into(), String::new())));
+    let src = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{name}/src"));
+    read_sources(&src, "", &mut sources);
+    let faults = faults(levels, &sources, is_spread);
+    assert!(faults.is_empty(), "in {name}:\n{}\n", faults.join("\n"));
+}
+
 #[test]
 fn imports_go_downward_and_form_no_cycle() {
-    for (name, levels) in [("chain", CHAIN), ("core", CORE), ("lab", LAB)] {
-        let mut sources =
-            Sources::from_iter(levels[0].iter().map(|&it| (it.into(), String::new())));
-        let src = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{name}/src"));
-        read_sources(&src, "", &mut sources);
-        let faults = faults(levels, &sources);
-        assert!(faults.is_empty(), "in {name}:\n{}\n", faults.join("\n"));
+    for code in [("chain", CHAIN), ("core", CORE), ("lab", LAB)] {
+        assert_layered(code, any_but_the_root);
     }
+}
+
+#[test]
+fn only_listed_modules_of_the_protocol_form_a_cycle_with_their_own_files() {
+    assert_layered(("chain", CHAIN), |it| ["clients", "ledger"].contains(&it));
+    assert_layered(("core", CORE), |it| {
+        ["peer", "council/exchange", "restart", "spread", "sync/catchup"].contains(&it)
+    });
 }
 
 #[test]
@@ -238,7 +253,11 @@ fn each_kind_of_wrong_import_is_found() {
             ("store/b", "use super::c::C;"),
             ("store/c", "use crate::store::a::A;"),
         ];
-        faults(CORE, &files.map(|(name, code)| (name.into(), shipped_code(code))).into())
+        faults(
+            CORE,
+            &files.map(|(name, code)| (name.into(), shipped_code(code))).into(),
+            any_but_the_root,
+        )
     };
     let sound = "use crate::types::Round; // crate::net\n#[cfg(test)]\nmod tests {\n crate::net\n}";
     assert_eq!(with(sound), [""; 0]);
