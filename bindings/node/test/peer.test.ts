@@ -169,13 +169,14 @@ test("a world names its rules, and says who is here", async (t) => {
   assert.deepEqual(told, [`${bob.id} true`, `${bob.id} false`]);
 });
 
-test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
+async function crashInAShowdown(t: TestContext, hasSeenItsOwn: boolean) {
   const [, daemon] = await threePeers(t);
   const peer = await enter(t, join(dirname(daemon.data), "world.toml"), newFolder(), daemon.contact);
   const now = (await peer.status()).time_ms;
   const terms = { name: "lot", after: 0, commitByMs: now + 4000, revealByMs: now + 20_000 };
   const results = [peer.commitReveal(terms, "70"), daemon.client.commitReveal(terms, "")];
   await read(peer, 2);
+  if (hasSeenItsOwn) await read(daemon.client, 2);
   await daemon.kill();
   await daemon.start();
 
@@ -184,7 +185,7 @@ test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
     [terms.revealByMs, terms.commitByMs, terms.commitByMs].forEach(stream.wakeAt);
     let first: Event | undefined;
     for await (const item of stream) {
-      if (item.type === "event" && item.broadcaster !== peer.id) {
+      if (!hasSeenItsOwn && item.type === "event" && item.broadcaster !== peer.id) {
         // A daemon that died before it saw its commitment makes another, with a new nonce, which may come too late.
         first ??= item;
         if (item.payload.length === first.payload.length && !item.payload.equals(first.payload)) continue;
@@ -198,7 +199,11 @@ test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
   assert.deepEqual([ours.values.size, `${ours.values.get(peer.id)}`], [2, "70"]);
   assert.equal(ours.roll(256), ours.seed![31] + 1);
   assert.deepEqual(await daemon.client.players(), await peer.players());
-});
+}
+
+test("a showdown and its wake-ups outlast a daemon's crash", (t) => crashInAShowdown(t, false));
+
+test("a daemon that has seen its commitment makes no other after a crash", (t) => crashInAShowdown(t, true));
 
 test("a game whose state differs is told in its stream", async (t) => {
   const [wrong, ...others] = (await threePeers(t)).map((daemon) => daemon.client);

@@ -40,7 +40,10 @@ def test_a_world_names_its_rules_and_says_who_is_here(tmp_path: Path) -> None:
     assert list(itertools.islice(told, 3)) == [(ann.id, True), (bob.id, True), (bob.id, False)]
 
 
-def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(peers: list[Daemon]) -> None:
+@pytest.mark.parametrize("has_seen_its_own", [False, True])
+def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(
+    peers: list[Daemon], has_seen_its_own: bool
+) -> None:
     folder, daemon = peers[0].data.parent, peers[1]
     peer = Peer(folder / "world.toml", folder / "game", join=daemon.contact, listen=HERE)
     peer.wait_until_live(120)
@@ -48,6 +51,8 @@ def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(peers: list[Daemon]
     terms = Showdown("lot", 0, commit_by_ms=now + 4000, reveal_by_ms=now + 20_000)
     results = [peer.commit_reveal(terms, "70"), daemon.client.commit_reveal(terms, b"")]
     wait_until(lambda: peer.status().position == 2)
+    if has_seen_its_own:
+        wait_until(lambda: daemon.client.status().position >= 2)
     daemon.kill()
     daemon.restart()
     first = next(it for it in peer.events() if isinstance(it, Event) and it.broadcaster != peer.id)
@@ -55,7 +60,8 @@ def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(peers: list[Daemon]
     def counts(item: object) -> bool:
         # A daemon that died before it saw its commitment makes another, with a new nonce,
         # which may come too late.
-        if isinstance(item, Event) and item.broadcaster == first.broadcaster:
+        may_repeat = not has_seen_its_own
+        if may_repeat and isinstance(item, Event) and item.broadcaster == first.broadcaster:
             return item.payload == first.payload or len(item.payload) != len(first.payload)
         return not isinstance(item, LateGap)
 
