@@ -3,7 +3,6 @@
 //! A client has an event of its topics once a head at or past its position has arrived. It stays with a gateway until
 //! that has sent it nothing for 2 s, and then has what another in its region has.
 
-use murmuration_client::wire::SILENCE;
 use rayon::prelude::*;
 
 use super::latency::Histogram;
@@ -150,11 +149,10 @@ struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    /// The heads of another gateway, from its latest on. A client replaces a standby that falls silent.
+    /// The heads of another gateway, from its latest on. It may have been silent for longer than a shipped client bears.
     fn standby(&self, now: Millis) -> &'a [Served] {
         let (before, after) = self.others.split_at(self.lot as usize % self.others.len().max(1));
-        let silence = SILENCE.as_millis() as Millis;
-        let recent = |all: &&'a [Served]| &all[all.partition_point(|it| it.at + silence <= now)..];
+        let recent = |all: &&'a [Served]| &all[all.partition_point(|it| it.at + MOVE_MS <= now)..];
         let mut others = after.iter().chain(before).map(recent);
         others.find(|it| it.first().is_some_and(|it| it.at <= now)).unwrap_or_default()
     }
