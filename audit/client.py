@@ -128,11 +128,11 @@ async def keep_calls_open(peer):
             await asyncio.sleep(0.02)
 
 
-async def read(peer, after, role, query=None):
+async def read(peer, after, role, query=None, refusals=None):
     """Yields the items of one connection, and notes each."""
     world, reader = peer.world, None
     path = f"/v1/events?{query or f'after={after}'}"
-    async with aclosing(wire.lines(peer.address(), path, peer.token())) as lines:
+    async with aclosing(wire.lines(peer.address(), path, peer.token(), refusals)) as lines:
         async for line in lines:
             item = json.loads(line)
             if item["type"] not in ("event", "gap"):
@@ -149,10 +149,16 @@ async def read(peer, after, role, query=None):
 
 
 async def play(peer):
-    """Follows the stream through every restart, by the rules of docs/embedding.md."""
-    world, state = peer.world, ""
+    """Follows the stream through every restart. It gives a bare position, unless that is refused."""
+    world, state, refusals = peer.world, "", []
     while await asyncio.sleep(0.1, True):
-        async with aclosing(read(peer, peer.position, "game", f"after={peer.place}")) as items:
+        needs_place = any(it.json().get("error") == "checksum_needed" for it in refusals)
+        if needs_place:
+            world.note("bare_refused", peer=peer.index, position=peer.position)
+            what = "a recovery or a trusted start explains why a bare position is refused"
+            world.expect("complete", what, world.may_have_branched, True)
+        query, refusals = f"after={peer.place}" if needs_place else None, []
+        async with aclosing(read(peer, peer.position, "game", query, refusals)) as items:
             async for item in items:
                 if item.get("reason") == "lost" and world.snapshot_every:
                     state = await load_snapshot(peer, item["through"])
@@ -163,7 +169,8 @@ async def play(peer):
                     state = next_state(state, item["payload"])
                     if peer.position % world.snapshot_every == 0:
                         body = snapshot_of(digest(b"forged") if peer.liar else state)
-                        world.spawn(peer.ask("PUT", f"/v1/snapshots/{peer.place}", body))
+                        at = peer.place if world.may_have_branched else peer.position
+                        world.spawn(peer.ask("PUT", f"/v1/snapshots/{at}", body))
 
 
 async def load_snapshot(peer, at_least):

@@ -11,6 +11,7 @@ from world import RECOVERY_S
 
 async def recover_by_command(world, host, dead):
     at = ("--world", world.file, "--data", host.data)
+    world.may_have_branched = True
     _, output = await world.command("world", "recover", "--yes", *at)
     kept = re.search(r"Recovered after position (\d+)", output)
     world.expect("recovers", f"the owner's recovery: {output[-300:]}", bool(kept), True)
@@ -48,6 +49,7 @@ async def call_roll(peer):
 
 
 async def recover(peer, roll, world_file):
+    peer.world.may_have_branched = True
     key = world_file.with_suffix(".owner-key").read_text()
     body = json.dumps({"roll": roll, "owner_key": key}).encode()
     return (await peer.ask("POST", "/v1/recovery", body, walls.JSON)).status

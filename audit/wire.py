@@ -56,12 +56,16 @@ async def request(address, method, path, headers, body=b"", patience_s=15):
         connection[1].close()
 
 
-async def lines(address, path, headers):
-    """The lines of a streamed answer, until it breaks."""
+async def lines(address, path, headers, refusals=None):
+    """The lines of a streamed answer, until it breaks. Any other answer is added to `refusals`."""
     connection = None
     try:
         connection = await asyncio.open_connection(*address)
         status, fields = await send(connection, "GET", path, headers, b"")
+        if status != 200 and refusals is not None:
+            body = b"".join([chunk async for chunk in chunks(connection[0], fields)])
+            refusals.append(Answer(status, fields, body))
+            return
         rest = b""
         async for chunk in chunks(connection[0], fields):
             *whole, rest = (rest + chunk).split(b"\n")

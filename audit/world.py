@@ -77,6 +77,7 @@ class Peer:
 
     async def start(self, *flags):
         world = self.world
+        world.may_have_branched |= "--trust-folder" in flags
         if world.certified and not (self.data / "certificate").exists():
             key = (await world.command("id", "--data", self.data))[1].strip()
             certify = ("world", "certify", "--world", world.file, "--player", key, "--days", "1")
@@ -150,6 +151,7 @@ class World:
         self.loaded = True
         self.flags, self.settings = [], []  # for `run`, and for `world new`
         self.certified = False
+        self.may_have_branched = False  # there has been a recovery or a trusted start
         self.seats = None  # of a council that is drawn by lot, in a world that bears no liars
         self.rate = 12  # calls a second at each peer
         self.large = 0.05  # the share of payloads that are several packets long
