@@ -4,7 +4,7 @@
 
 **Cause.** Tests lost seeds, peers or limits when their bugs seemed cured, or when they failed on busy machines.
 
-**Fix.** The old form is back where the table says so, and no passing test was removed. What fails is an expected failure. Runs that do not fit the gate are in `scripts/check long_searches`. **That step had not been run when this was written.** Results are simulated unless they name the daemon.
+**Fix.** The old form is back where the table says so, and no passing test was removed. What fails is an expected failure. Runs that do not fit the gate are in `scripts/check long_searches`. Its first run found [3060](3060-too-few-watchers-among-starved-hubs.md). Results are simulated unless they name the daemon.
 
 | Test | Verdict |
 |---|---|
@@ -27,9 +27,12 @@
 | `doors-open` | The p99 of all calls is held to 1,000 ms again, and **fails**, with 1,116 among 30 peers. That is an expected failure, bounded at 1,600, and the full size is a long search. The scenario's own limits stay |
 | The daemon's `publish_all` | Restored. Any 503 fails the test, which [pauses once caused](1700-real-tests-under-pauses.md) |
 | The owner's order | Restored to one try, in the two tests that were eased |
-| Skyreach's `churn` | **Not restored.** Its bots still rest, and [the fault](1901-large-events-at-a-starved-peer.md) keeps its expected failure |
-| The bindings' showdowns | **Not restored.** A second commitment after a crash is [documented](1600-a-second-commitment.md), and has no expected failure |
-| Modelled clients | **Not restored.** The runs of 90,000 still rest on the kinder model |
+| Skyreach's `churn` | Restored. No bot rests. [The fault](1901-large-events-at-a-starved-peer.md) keeps its expected failure |
+| The bindings' showdowns | The old assertion is back, in a second test that kills the daemon once it has seen its commitment. With the old timing it would fail by chance, since a second commitment is [documented](1600-a-second-commitment.md). That has no expected failure |
+| Modelled clients | A gateway counts as live for 2 s again. The runs of 90,000 **were not repeated.** A hub's clients still cost it nothing, since shipped clients leave hubs, and the other members are charged for them |
 | The swarm's router | Kept, as a repair of the harness |
-| `layers.rs` | **Not restored.** It is no fault test, and a module's files may name it on purpose |
-| The audits' readers, P18 and P37 | Not part of this change |
+| `layers.rs` | The old rule finds cycles in six modules of the protocol besides `peer`. They are listed, and any other fails |
+| The first audit's games | They resume by bare position again. `checksum_needed` is counted as a known issue after a recovery or a trusted start, and is a breach otherwise. `copies` shows it, on real daemons |
+| The ordeal's readers | Kept. Only a place that was refused is given whole, and a third of the others |
+| P18 | Its words are as they were. Its check never changed |
+| P37 | Kept. Clients have no join |

@@ -112,18 +112,25 @@ fn a_live_peer_says_that_it_is_delayed_where_paths_are_too_long_for_the_rounds()
 }
 
 /// Makes a call in every round for so long. Each must end within 40 rounds, and only those accepted be delivered.
-fn calls_end_in_time(village: &mut Village, rounds: usize, mend: fn(&mut Village)) {
+/// It is `known` that up to so many take longer, and up to how many rounds.
+fn calls_end_in_time(
+    village: &mut Village,
+    rounds: usize,
+    mend: fn(&mut Village),
+    known: (usize, usize),
+) {
     village.houses[0].expired = Some(Vec::new());
-    let mut tickets = Vec::new();
-    for round in 0..rounds + 40 {
+    let (mut tickets, mut waits) = (Vec::new(), vec![0; rounds]);
+    for round in 0..rounds + known.1 {
         if round == rounds {
             mend(village);
         }
         tickets.extend((round < rounds).then(|| village.publish(0, "mine").ok()));
-        if let Some(ticket) = round.checked_sub(40).and_then(|made| tickets[made]) {
-            let house = &village.houses[0];
-            let is_refused = house.expired.as_ref().unwrap().contains(&ticket);
-            assert!(is_refused || house.answers.contains_key(&ticket), "a call hangs");
+        let house = &village.houses[0];
+        let is_refused = |it| house.expired.as_ref().unwrap().contains(it);
+        let is_open = |it| !is_refused(it) && !house.answers.contains_key(it);
+        for (ticket, wait) in tickets.iter().zip(&mut waits) {
+            *wait += usize::from(ticket.as_ref().is_some_and(is_open));
         }
         village.run(0.1);
     }
@@ -131,6 +138,10 @@ fn calls_end_in_time(village: &mut Village, rounds: usize, mend: fn(&mut Village
     assert!(village.accepts(0, "on we go"));
     let accepted = tickets.iter().flatten().filter(|it| village.houses[0].answers.contains_key(it));
     assert_eq!(accepted.count(), village.story(1).iter().filter(|it| *it == "mine").count());
+    waits.retain(|&it| it > 40);
+    let is_known = waits.len() <= known.0 && waits.iter().all(|&it| it <= known.1);
+    assert!(is_known, "it fails in a new way: {waits:?}");
+    assert!(waits.is_empty(), "a call hangs");
 }
 
 #[test]
@@ -147,7 +158,7 @@ fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
         village.start(index, 0);
     }
     village.run(1.0);
-    calls_end_in_time(&mut village, 30, |_| ());
+    calls_end_in_time(&mut village, 30, |_| (), (6, 66));
 }
 
 /// It goes on hearing heartbeats and nothing else, as a peer does that has no time for the rest.
@@ -168,7 +179,7 @@ fn known_issue_a_peer_that_is_losing_ground_takes_calls_that_hang() {
         village.run(0.1);
     }
     assert_eq!(cause(&mut village), Cause::Delayed);
-    calls_end_in_time(&mut village, 45, |it| it.forger = None);
+    calls_end_in_time(&mut village, 45, |it| it.forger = None, (7, 48));
 }
 
 /// Each start is so quick that the survivor's links stay alive, and a daemon's timer begins at zero.
