@@ -47,6 +47,8 @@ struct Progress {
     position: AtomicU64,
     /// Whether it lacked history. Only another peer's snapshot can then get it going.
     used_a_snapshot: AtomicBool,
+    /// Its bot makes no moves for now.
+    gives_way: AtomicBool,
 }
 
 struct Player {
@@ -131,14 +133,18 @@ impl World {
     }
 
     /// A short history is replayed whole. This makes one that is past retention.
+    ///
+    /// On a starved machine a bot's moves can take its peer's whole ration, so it then gives way (journal 1700).
     async fn grow_old(&self) {
-        let players = self.players.values().map(|player| player.node.clone());
-        let writers = players.map(|node| async move {
+        let players = self.players.values().map(|it| (it.node.clone(), it.progress.clone()));
+        let writers = players.map(|(node, progress)| async move {
             for _ in 0..16 {
                 let calls = [(); 5].map(|()| node.publish(vec![0; MAX_PAYLOAD_BYTES]));
                 for call in calls {
                     let mut outcome = call.await;
+                    let since = Instant::now();
                     while outcome.is_err() {
+                        progress.gives_way.fetch_or(since.elapsed().as_secs() >= 3, SeqCst);
                         tokio::time::sleep(Duration::from_millis(100)).await;
                         outcome = node.publish(vec![0; MAX_PAYLOAD_BYTES]).await;
                     }
@@ -147,6 +153,7 @@ impl World {
         });
         let writing = tokio::task::JoinSet::from_iter(writers).join_all();
         tokio::time::timeout(Duration::from_secs(120), writing).await.unwrap();
+        self.players.values().for_each(|it| it.progress.gives_way.store(false, SeqCst));
     }
 
     fn used_a_snapshot(&self, name: u8) -> bool {
@@ -173,6 +180,9 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
                 continue;
             }
             _ = moves.tick() => {
+                if progress.gives_way.load(SeqCst) {
+                    continue;
+                }
                 let action = bot.choose(game.state());
                 let (call, claims) = (node.publish(serde_json::to_vec(&action).unwrap()), claims.clone());
                 tokio::spawn(async move {
