@@ -13,23 +13,13 @@ and what the way out has gained and the way back lost over 1.5 s is the timer's 
 | `known/slightly-slow-timer`, seeds 1 to 3, limit 500 | Over 500 | 112, 171, 100 |
 | `known/slow-timer`, limit 1,000 | 1,139 on seed 1 | Under the limit on 10 of seeds 1 to 12. The others had 1,286 and 1,792 |
 
+**Still open.** A timer that drops to half speed lags for a few rounds before anything shows it. A parcel then misses its round, which its publisher learns some six rounds later.
+If it misses again before the timer is corrected, or the round is contested, it is over the limit.
+
 **Tried, and failed.** The bound on each way alone made the worst case 1.8 s, because of the blame. Ignoring round trips that a slow timer has shortened failed on 4 seeds of 18.
 Waiting for two hubs' acknowledgements, since a slow hub admits what it then reports too late, failed on 2 of 18, once with 2.2 s.
 
 **Cost.** A correction forgets the links' round trips, which smaller errors now cause too.
 
-## A timer that slows at once
-
-**How it showed.** At half speed, about one seed in six stayed over the limit. An independent model that tested the deadline found 1.8 to 2.2 s at a quarter of the speed.
-
-**Cause.** We printed every stamp, miss and review of the slow peers. The clock was steered once a round by the slow timer itself. So at a quarter of the speed it fell three rounds behind between two reviews, where a lagging clock stamps only two ahead.
-Parcels missed round after round, and their publisher gave the hubs up, in the five seconds that the timer's correction took.
-
-**Fix.** In every tick, a peer steers its clock at once if most of the neighbours that have a say are over a third of a round ahead. A minority still cannot move it. Seeds 1 to 40 of `known/slow-timer` and seed 1 of `known/quarter-speed-timers` are now within the limit of a second.
-
-**Tried, and not taken.** Measuring the pace by the faster of the two timers, to correct it sooner, left 2.2 to 2.5 s by itself. A third round of lead, with the hubs kept while the clock lags, added nothing to the two together.
-
-**Cost.** One pass over the neighbours in each tick. All of this is simulated.
-
-**Tests.** `a_timer_that_is_slightly_slow_does_not_push_its_events_back` and the two of `a_timer_that_drops_to_…`, in the lab's `deadline.rs`,
+**Tests.** `a_timer_that_is_slightly_slow_does_not_push_its_events_back` and `known_issue_a_timer_that_drops_to_half_speed_can_push_an_event_back`, in the lab's `deadline.rs`,
 and `a_drift_is_not_taken_for_a_queue_nor_a_queue_for_a_drift` in `net/link.rs`.

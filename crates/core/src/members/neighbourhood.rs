@@ -157,18 +157,6 @@ impl Neighbourhood {
         }
     }
 
-    /// Steers the clock at once if most neighbours' are well ahead. A slow timer makes the regular review late too.
-    pub fn keep_up(cx: &Context, replica: &mut Replica) {
-        let net = &cx.net;
-        let all = net.neighbours.iter().map(|&id| &net[id]).filter(|link| !link.has_no_say);
-        let is_heard =
-            |link: &&Link| link.alive && link.round_trip.is_some() && link.heartbeat.flags.on_time;
-        let offsets = all.clone().filter(is_heard).map(|link| link.clock_offset);
-        if 2 * offsets.clone().filter(|&it| replica.clock().trails(it)).count() > all.count() {
-            replica.steer_clock(net.now, offsets);
-        }
-    }
-
     /// Steers the clock and the timer, and sizes the uplink and the stable age.
     pub fn review_timing(
         &mut self,
