@@ -61,6 +61,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #items: Item[] = [];
   #reader?: "stream" | "game";
   #isOnlyTab = false;
+  #isHolding = false;
   #unlock?: (value?: unknown) => void;
   /** The game's outbox as this client last read or wrote it, and a later one that the storage has lost or had no room for. */
   #storedOutbox = "";
@@ -107,6 +108,12 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const [id, world] = wasm({ join }, Uint8Array.of(...key, ...random())).ok;
     [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
     this.#bell.port1.onmessage = () => this.#turn();
+    const stopHeeding = shelf.onReplaced(this.#outboxName, (text) => {
+      if (this.#reader !== "game" || this.#ended) return;
+      wasm("merge_outbox", toBytes(text));
+      this.#wake();
+    });
+    void this.stopped.then(stopHeeding);
     this.#wake();
   }
 
@@ -253,13 +260,14 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   }
 
   #carryOut(kind: string, id: number, value: any): void {
-    if (kind === "dial") this.#pipes.set(id, dial(value, this.#options.transports ?? "both", (it) => this.#receive(id, it)));
+    if (kind === "dial") this.#pipes.set(id, dial(value, this.#options.transports ?? "both", (it) => this.#receive(id, it), () => this.#isHolding));
     if (kind === "send") this.#pipes.get(id)?.send(value);
     if (kind === "close") this.#pipes.get(id)?.close();
     if (kind === "close") this.#pipes.delete(id);
     if (kind === "accepted") this.#calls.get(id)?.resolve(value);
     if (kind === "failed") this.#calls.get(id)?.reject(errorOf(value));
     if (kind === "accepted" || kind === "failed") this.#calls.delete(id);
+    if (kind === "state") this.#isHolding = value === "holding";
     if (kind === "state" && value === "live") this.#shelf.set("link", JSON.stringify([this.#givenLink, this.link()]));
     // The stored link may name trustees that a restored world never had. The page is told once.
     if (kind === "ended" && value.error === "unknown_history") {

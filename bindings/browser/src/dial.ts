@@ -33,9 +33,9 @@ function byWebSocket(url: string, receive: Receive): Pipe {
 }
 
 /** The gateway speaks first, and the way by which it is heard first is kept. */
-export function dial({ webTransport, webSocket, hashes }: Target, ways: Transports, receive: Receive): Pipe {
+export function dial({ webTransport, webSocket, hashes }: Target, ways: Transports, receive: Receive, isHolding: () => boolean): Pipe {
   const untried: ((receive: Receive) => Pipe)[] = [];
-  if (webTransport && ways !== "websocket" && mayDial(webTransport)) untried.push((it) => byWebTransport(webTransport, hashes, it));
+  if (webTransport && ways !== "websocket" && mayDial(webTransport)) untried.push((it) => byWebTransport(webTransport, hashes, it, isHolding));
   if (!webTransport || ways !== "encrypted") untried.push((it) => byWebSocket(webSocket, it));
   const open = new Set<Pipe>();
   const keepOnly = (kept?: Pipe): void => {

@@ -78,6 +78,18 @@ export class Shelf {
     return hadRoom;
   }
 
+  /**
+   * Tells of each text that another tab has stored under a name and that is gone again, until the result is called.
+   * A tab that is busy does not see the others' writes, so its own may replace them.
+   */
+  onReplaced(name: string, listener: (text: string) => void): () => void {
+    const heed = ({ storageArea, key, newValue }: StorageEvent): void => {
+      if (storageArea === this.#storage && key === `murmuration:${name}` && newValue && newValue !== this.get(name)) listener(newValue);
+    };
+    globalThis.addEventListener?.("storage", heed);
+    return () => globalThis.removeEventListener?.("storage", heed);
+  }
+
   /** What was last given to `keep`, if a crash has taken that from the storage. */
   async lost(name: string): Promise<string | undefined> {
     const copy = this.#hasCopies ? await readCopy(name) : undefined;

@@ -57,7 +57,7 @@ function open(url: string, hashes: number[][]): WebTransport {
   return transport;
 }
 
-export function byWebTransport(url: string, hashes: number[][], receive: Receive): Pipe {
+export function byWebTransport(url: string, hashes: number[][], receive: Receive, isHolding = (): boolean => false): Pipe {
   const transport = unclaimed.get(url) ?? open(url, hashes);
   unclaimed.delete(url);
   let stage: "opening" | "abandoned" | "opened" = "opening";
@@ -68,7 +68,10 @@ export function byWebTransport(url: string, hashes: number[][], receive: Receive
     const { value: stream } = await transport.incomingBidirectionalStreams.getReader().read();
     const reader = stream.readable.getReader();
     writer = stream.writable.getWriter();
-    for (let next; !(next = await reader.read()).done; receive(next.value)) Object.assign(lastHeard, { url, at: performance.now() });
+    for (let next; !(next = await reader.read()).done; receive(next.value)) {
+      // A gateway that holds may be cut off from the members, so the page needs another as much as if it were silent.
+      Object.assign(lastHeard, { url, at: isHolding() ? lastHeard.at : performance.now() });
+    }
   };
   read()
     .catch(() => {})

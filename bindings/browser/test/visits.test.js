@@ -62,6 +62,26 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     for (const _ of [1, 2]) assert.equal(await page.evaluate(() => m.playerId()), player);
   });
 
+  it("a tab takes in the moves that its own write has replaced unseen", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    await play(page, printed.link);
+    // A busy tab's view of the storage is stale. It hears of the other's write only after its own.
+    const unseen = await page.evaluate(() => {
+      const key = Object.keys(localStorage).find((it) => it.startsWith("murmuration:outbox:"));
+      const before = key && localStorage.getItem(key);
+      game.moves.say("first");
+      game.peer.close();
+      const written = Object.keys(localStorage).find((it) => it.startsWith("murmuration:outbox:"));
+      const newValue = localStorage.getItem(written);
+      localStorage.setItem(written, before ?? "");
+      return { key: written, newValue };
+    });
+    assert.deepEqual(await play(await chromium.load(page), printed.link), []);
+    await page.evaluate((it) => void dispatchEvent(new StorageEvent("storage", { ...it, storageArea: localStorage })), unseen);
+    await page.evaluate(() => game.moves.say("second"));
+    assert.deepEqual(await page.evaluate(() => [...game.state.said]), ["first", "second"]);
+  });
+
   it("a move is stored within its call, or else refused, and a full storage ends nothing", async () => {
     const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
     await play(page, printed.link);
