@@ -351,6 +351,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hung and accepted events came late
 - [2800](2800-eased-fault-tests-restored.md) Eased fault tests, restored
 - [2801](2801-refusing-by-the-expected-wait.md) Refusing calls by the expected wait did not stop them hanging
+- [3060](3060-too-few-watchers-among-starved-hubs.md) Too few watchers among starved hubs
+- [3061](3061-a-starved-peer-that-took-calls.md) A starved peer that went on taking calls
 
 ### Found while checking the fixes
 
@@ -618,6 +620,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [3082](3082-a-c-stream-that-passed-an-unanswered-call.md) In C, the stream went on past a showdown or a load that had no answer
 - [3083](3083-a-die-of-a-given-up-history.md) In C#, a showdown kept the die of a history that was given up
 - [3084](3084-calls-after-main.md) In C, a poll after `main` has returned is reported as a bug
+- [3000](3000-a-rule-that-did-not-run-to-its-end.md) An async rule in C# was taken although it refused
+- [3001](3001-a-bid-with-an-unset-string.md) A C# bid with an unset string became the fallback
+- [3002](3002-two-fields-of-one-name.md) Two fields of a C# struct loaded as one
+- [3003](3003-a-copy-by-class.md) A Python copy by class was no copy
 
 ### Clients and gateways
 
@@ -663,6 +669,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2662](2662-a-clients-own-place-was-refused.md) A client of topics refused its own places
 - [2663](2663-a-stored-link-of-a-lost-run.md) A stored link of a lost run shut a page out
 - [3080](3080-a-crash-brought-a-deleted-key-back.md) A browser's crash brought a deleted key back, and destroyed the new one
+- [3085](3085-a-busy-tab-erased-a-move.md) A busy tab erased the stored move of another
+- [3086](3086-a-page-waited-at-a-gateway-that-held.md) A page waited at a gateway that was cut off, although another was back
 
 ### Recoveries and stored data
 
@@ -698,6 +706,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2702](2702-an-overruled-peer-blamed-its-reader.md) An overruled peer called a standing place given up
 - [2710](2710-a-repair-left-no-way-in.md) A repair left a peer with no way in
 - [2890](2890-a-recoverer-that-nobody-kept-calling.md) A recovery gave up the events of a survivor that had stopped calling it
+- [3020](3020-a-banned-peers-false-refusal.md) A banned peer refused a recovery for a false reason
+- [3021](3021-a-names-second-address.md) Only one address of a host name was dialled
+- [3022](3022-a-place-past-a-backups-end.md) A reader past a restored backup's end was not told
+- [3023](3023-a-run-as-root.md) One run as root leaves a folder that the service cannot open
 
 ### The ledger, trust and councils
 
@@ -738,6 +750,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2858](2858-joins-through-several-sponsors.md) Newcomers with different sponsors can still stop a world that has dead voters
 - [2859](2859-a-guest-keeps-its-seat.md) A guest that has recovered a world keeps its seat beside the named host
 - [2920](2920-a-brief-hold-uses-up-a-sponsors-wait.md) A brief hold uses up a sponsor's wait
+- [3040](3040-a-barred-voter-quits-with-its-seat.md) A barred voter quits with its seat
 
 ### The API, migration and keys
 

@@ -140,11 +140,25 @@ const handler: ProxyHandler<any> = {
   preventExtensions: () => false,
 };
 
+/** Through a proxy, each of these would take a trap for every item that it moves. */
+const MOVERS = new Map<unknown, unknown>(
+  [Array.prototype.shift, Array.prototype.unshift, Array.prototype.splice].map((method) => [
+    method,
+    function (this: unknown[], ...args: unknown[]): unknown {
+      const target = unwrap(this);
+      if (!running?.isRehearsal || target === this) return Reflect.apply(method, this, args);
+      const result = Reflect.apply(method, target, args.map(borrow));
+      return method === Array.prototype.splice ? result.map((it: unknown) => child(target, it)) : child(target, result);
+    },
+  ]),
+);
+
 /** Acts as the plain data that the migration proper gets, or else a rehearsal would end before it has seen the constants. */
 const asIfPlain: ProxyHandler<any> = {
   get(target, key, proxy) {
     if (Object.hasOwn(target, key)) return child(target, Reflect.get(target, key, proxy));
-    return isData(target) && isHidden(key) ? undefined : Reflect.get(target, key, proxy);
+    const inherited = isData(target) && isHidden(key) ? undefined : Reflect.get(target, key, proxy);
+    return MOVERS.get(inherited) ?? inherited;
   },
   getOwnPropertyDescriptor(target, key) {
     const property = Reflect.getOwnPropertyDescriptor(target, key);

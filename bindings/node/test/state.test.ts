@@ -178,6 +178,8 @@ test("a constant that a migration stores and then changes is as it was for the n
   plainUses.push('Object.defineProperty(old, "it", { get: () => 1 }); ({ ...old }); old.it', "old[Symbol()] = 1", "old.l = []; old.l[3] = 0");
   migrations.push(...plainUses.map((it) => `${it}; ${migrations[1]}`));
   migrations.push('const { d } = old; Object.defineProperty(d, "x", { value: START }); d.x.gold++; this.d = d');
+  migrations.push("old.l.unshift(START); old.d.x = old.l.shift(); old.d.x.gold++; this.d = old.d");
+  migrations.push("old.l.unshift(old.d); const [d] = old.l.splice(0, 1); d.x = START; d.x.gold++; this.d = d");
   for (const migration of migrations) {
     const game = new Copy(`const START = { gold: 1 }; ${patched(playing("this.d.x = null"), migration).source}`);
     for (const _ of ["predicted", "final"]) {
@@ -195,6 +197,14 @@ test("a constant that a migration stores after 50,000 objects is as it was for t
     return game.save();
   });
   assert.deepEqual(saved, ['{"gold":2}', '{"gold":2}']);
+});
+
+test("a migration drains a long array from its start in little time", () => {
+  const program = `import { patched, playing } from "${new URL("copies.js", import.meta.url)}";
+    const game = patched(playing(""), "for (this.n = 0; old.l.shift(); ) this.n++");
+    game.order("load", 0, 1, { d: {}, l: Array(60_000).fill({}) });
+    process.exit(Number(game.run("migrate", null) + game.save() !== '{"n":60000}'));`;
+  execFileSync("node", ["--input-type=module", "--eval", program], { timeout: 120_000 });
 });
 
 test("known_issue: a constant that a migration stores after a clone by another name is as it was for the next one", () => {
