@@ -17,3 +17,5 @@ The other advice names `murmuration roots`, which any running peer takes, or `mu
 **Test.** `a_host_whose_only_segment_is_damaged_gets_advice_that_it_can_follow` in [`friends.rs`](../crates/cli/tests/daemon/friends.rs) follows the first, and looks for the second.
 
 **A limit.** If the first checkpoint itself is damaged, nothing is left to go on from. Only a backup or another peer can bring that world back.
+
+What is still open has an expected failure, `known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start`.

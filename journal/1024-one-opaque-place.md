@@ -50,3 +50,5 @@ The last row was at first 138 to 156 ms, as each receipt read its block anew. Th
 One expected failure could never pass: it asked a trusted folder to serve a bare position, where another test demands that the same request is refused. It now asks that of every place that the folder has handed out.
 
 **802 stays open for bare positions.** The ordeal's promise P20 and the expected failure of 802 were at first narrowed to fit this rule. That made the yardstick weaker, so both are back as they were, beside the test for places.
+
+What is still open has the expected failures `known_issue_a_bare_position_is_refused_by_a_peer_that_has_not_heard_of_its_history` and `known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start`.

@@ -17,3 +17,5 @@ Once simulated peers paid for their work and shared their machine with a game, f
 **Tried and dropped.** A peer that is short of time shed its listeners and children, as one with a capped uplink does. `flooders` fell to 63% accepted, with a p99 of 13 s, and the patient flood still failed on 2 of 8 seeds.
 
 **Not tried.** A stride for small councils, which would halve the votes of `lan`.
+
+What is still open has the expected failures `known_issue_rounds_of_10_ms_are_late_among_30_peers_whose_machines_run_games` and `known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games`.

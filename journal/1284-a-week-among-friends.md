@@ -25,3 +25,5 @@ On each of those evenings every waiting peer's status named the same absent frie
 - **Doing without one rebooted seat** bears one old disk fewer ([470](470-old-disks-in-a-larger-council.md)). The owner can now choose that in a running world, which is the last row.
 - **Not evicting one of three** would let the first sleeper stand in for the second, with no help from the game. But three seats need all three after a restart, so one friend who has gone for good and one crash would then stop the world.
   That stays open, as `known_issue_two_of_three_sleep_in_turn…`.
+
+What is still open has an expected failure, `known_issue_friends_cannot_reopen_a_world_while_the_last_one_out_stays_away`.

@@ -39,3 +39,5 @@ The wider second hop took only 5 ms off the median at 1,000 members. It stays fo
 A gateway across the globe was the largest cost by far, since 1% of loss puts its round trips into the 99th percentile.
 
 **Removed.** At `5ae6c354` a gateway cut an excerpt of a snapshot for each client. Clients now fetch the pieces themselves, which a gateway reads once for all.
+
+What is still open has an expected failure, `known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s`.

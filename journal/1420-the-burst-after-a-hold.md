@@ -37,3 +37,5 @@ The pause applies only beyond a full mesh, and only if the world could not carry
 **Publishing cannot resume in 3 s at this load.** The open rounds take 2 s to seal. The held calls alone are then 2.4 s of the stream, and the lines have room for about two thirds of it again. To refuse them was [no better](87-after-a-cut.md).
 
 **Peers were live only after 3.7 to 3.9 s on 2 of these 12 seeds,** as on 3 of 8 before. In the one that we traced, the halves' heads differed by a round. One half had parcels for a round that the other took for empty, and so let wait for company.
+
+What is still open has an expected failure, "publishing is slow to resume after a split" in [the lab's list](../crates/lab/tests/known/mod.rs).

@@ -26,3 +26,5 @@ The two parts were measured only together. A world with no followers behaves as 
 **Not built.** Counting a cut as trouble would also make every congested follower of a large world link to eight voters. Going by the flag `is_congested` would let the rate ratchet down, since that clears at 87% of the old rate.
 
 **Still so.** A follower in a world of over 48 trusts its neighbours until it has trouble, so they can take its rate to the floor once in each such period.
+
+What is still open has an expected failure, `known_issue_followers_that_report_losses_cut_another_followers_rate`.

@@ -48,3 +48,5 @@ The peers that stay at the floor are the three cheaters, whose false timers come
 | The probe that may confirm a fall is up to three times as fast, by the noise (`12b1d599`) | 0 to 11 | 893; 330 |
 
 The second is promising. It was left out because it changed no p99 there, and has not been tried on narrow lines, which it could overrate.
+
+What is still open has an expected failure, `known_issue_jitter_makes_a_peer_take_its_uplink_for_slow`.

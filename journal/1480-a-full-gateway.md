@@ -26,3 +26,5 @@ Each has a test in `crates/client/tests/stories/known_issues.rs`.
 | A founder that was once the only voter can mislead a client whose link is from then | Ask the standby for its handovers too, and stop if the two differ | Such a link names only the founder's gateway, which names the standby. The founder is usually the link's issuer and the page's server too, whom a client must trust anyway |
 | A retry from another visit doubles an event once all clients have used 65,536 more keys | Sign every keyed event as if it had first been tried ten minutes ago | The ledger would void all of them whenever it had forgotten any key, so a stranger with 109 events a second could stop every keyed call |
 | The same | Room for ten minutes of a full world | 24 MB in each checkpoint ([1360](1360-events-of-clients.md)) |
+
+What is still open has an expected failure, `known_issue_a_founder_that_was_the_only_voter_misleads_a_client_with_a_link_from_then`.

@@ -40,3 +40,5 @@ A place that names its round would be exact, but programs that saved today's pla
 | A founder that dies early | Say `live` only once seated | The world would hold just the same |
 | A recovery that the owner regrets | Repair unasked | That would drop the larger part's events before the owner can choose it |
 | Contacts that are each other | Leave out a witness that has not joined | One liar among three contacts would then decide |
+
+What is still open has an expected failure, `known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops`.

@@ -39,3 +39,5 @@ The floor with `blst` is ten checks of 7 to 8 ms, and about 2.5% that Chromium t
 Checking several heads in one batch has the same price, since a client hands out nothing unchecked. Neither was built.
 
 The page is sent 49 kbit/s. The earlier 135 did not recur in five runs.
+
+What is still open has an expected failure, `known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine`.

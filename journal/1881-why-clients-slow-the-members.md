@@ -47,3 +47,5 @@ The other members are now given the scenario's whole number of clients between t
 The clients' own p99 fell only from 1,078 to 1,074, so they are within 250 ms mostly because the members were slower.
 
 The floor is the bytes, which cost 15 ms among 2,000, or 2%. A seat precommits only once it has the parcels. At the 90th percentile, precommits came 38 ms after the prevotes' certificate among 10,000, and 12 ms among 1,000. The next thing to try is thus a shorter way from the feeders to the seats, or fewer bytes.
+
+What is still open has an expected failure, `known_issue_clients_events_take_far_more_processor_time_than_members`.

@@ -14,3 +14,5 @@ A stream does not say an event's ledger version, so the sender marks the event, 
 **What is left.** A cheater can mark an event while its world is still at version 1. Old and new games then have different snapshots, and are told of a desync or a split until the old ones are updated.
 
 **Tests.** `a_snapshot_of_the_second_edition_is_pinned`, `a_snapshots_bytes_are_pinned` and `a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again`.
+
+What is still open has an expected failure, `known_issue_a_cheater_begins_the_second_edition_before_the_world_has_moved`.

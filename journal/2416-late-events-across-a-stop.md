@@ -13,3 +13,5 @@ A peer also remembers the last 4,096 members that have gone. A gap in every roun
 
 **What no design can do.** A kill can come between a parcel's arrival and the next sync. And once a round has left the log, nothing tells a late parcel of it from a copy of a sealed one, or a relayed one from a forgery. That would take a record of every round for ever.
 Two expected failures in `late.rs` show the second.
+
+What is still open has the expected failures `known_issue_an_event_that_is_relayed_after_its_round_has_left_the_log_gets_no_gap` and `known_issue_a_publishers_copy_of_an_event_whose_round_has_left_the_log_gets_a_gap`.

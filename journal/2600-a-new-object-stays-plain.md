@@ -30,3 +30,5 @@
 | A rule that changes a number | 2 µs | 11 µs |
 
 **The tests.** `bindings/node/test/plain.test.ts` plays generated rules on plain objects, and on a running, a predicted and a restarted copy. It passed 2,000 seeds, and the gate runs 100. Two older tests demanded sorted keys and a writable frozen object within the storing rule. They now demand what plain JavaScript does.
+
+What is still open has an expected failure, "a new object keeps its prototype…" in `bindings/node/test/state.test.ts`.

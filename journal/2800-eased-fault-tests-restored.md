@@ -6,6 +6,22 @@
 
 **Fix.** The old form is back where the table says so, and no passing test was removed. What fails is an expected failure. Runs that do not fit the gate are in `scripts/check long_searches`. Its first run found [3060](3060-too-few-watchers-among-starved-hubs.md). Results are simulated unless they name the daemon.
 
+**Still eased.** Another model read the restored tests against their old forms, and ran none. These demand less than they did:
+
+| Test | What it still allows |
+|---|---|
+| Skyreach's `churn` | Its bots rest after 3 s of refusals |
+| The bindings' showdowns | A second commitment, at the old moment of the kill. The strict test kills later |
+| Modelled clients | A hub's clients cost it nothing. The published runs also had the shorter silence |
+| The first audit's games | Any `checksum_needed` once any peer of the world has begun a recovery or a trusted start, even at a position that must be served. Snapshots are then stored by place |
+| The ordeal's readers | A third of their places are given whole, and so is one that was refused |
+| `doors-open` | Its own limits are on `live_p99`. The old limit is only an expected failure |
+| The slow join | Seed 135 may refuse 3% of first tries |
+| `layers.rs` | A cycle between a module and its own files, in the lab and in seven listed modules |
+
+The mark of a ticket and one story of 902 once passed in their old forms, which now fail. The restored seeds of `flapping-hubs`, of the starved hubs and of the member behind run only in the long searches, so the gate would miss those faults as before.
+Two tests pass because the model changed, and not the peer: the five seats, and the newcomer with no relay.
+
 | Test | Verdict |
 |---|---|
 | `followers_cannot_make_restarted_voters…`, `noisy-timers`, `laggard-asks`, `two-losses` | The finder saw their old limits in the diffs. They were left alone |
@@ -28,11 +44,13 @@
 | The daemon's `publish_all` | Restored. Any 503 fails the test, which [pauses once caused](1700-real-tests-under-pauses.md) |
 | The owner's order | Restored to one try, in the two tests that were eased |
 | Skyreach's `churn` | **Not restored.** With no bot resting, one real run of three failed on crowded cores, after 124 s. That fits the 120 s for large events, but its message was not kept. A test that fails by chance cannot be an expected failure, so the bots still rest, and [the fault](1901-large-events-at-a-starved-peer.md) keeps its own |
-| The bindings' showdowns | The old assertion is back, in a second test that kills the daemon once it has seen its commitment. With the old timing it would fail by chance, since a second commitment is [documented](1600-a-second-commitment.md). That has no expected failure |
-| Modelled clients | A gateway counts as live for 2 s again. The runs of 90,000 **were not repeated.** A hub's clients still cost it nothing, since shipped clients leave hubs, and the other members are charged for them |
+| The bindings' showdowns | **Partly restored.** The old assertion is back, in a second test that kills the daemon once it has seen its commitment. With the old timing it would fail by chance, since a second commitment is [documented](1600-a-second-commitment.md). That has no expected failure |
+| Modelled clients | **Partly restored.** A gateway counts as live for 2 s again. The runs of 90,000 **were not repeated.** A hub's clients still cost it nothing, since shipped clients leave hubs, and the other members are charged for them |
 | The swarm's router | Kept, as a repair of the harness |
-| `layers.rs` | The old rule finds cycles in six modules of the protocol besides `peer`. They are listed, and any other fails |
-| The first audit's games | They resume by bare position again. `checksum_needed` is counted as a known issue after a recovery or a trusted start, and is a breach otherwise. `copies` shows it, on real daemons |
-| The ordeal's readers | Kept. Only a place that was refused is given whole, and a third of the others |
-| P18 | Its words are as they were. Its check never changed |
+| `layers.rs` | **Partly restored.** The old rule finds cycles in six modules of the protocol besides `peer`. They are listed, and any other fails |
+| The first audit's games | **Partly restored.** They resume by bare position again. `checksum_needed` is counted as a known issue after a recovery or a trusted start, and is a breach otherwise. `copies` shows it, on real daemons |
+| The ordeal's readers | **Partly restored.** Only a place that was refused is given whole, and a third of the others |
+| P18 | Its words are as they were. Its check never changed, and lets the rest of a batch be unknown, which those words do not |
 | P37 | Kept. Clients have no join |
+
+What is still open has the expected failures `known_issue_the_mark_of_a_ticket_lets_a_newcomer_in_when_nobody_confirms_it`, `known_issue_the_first_calls_of_a_login_wave_take_over_a_second` and `known_issue_a_newcomer_whose_join_is_slow_also_refuses_its_first_calls`.

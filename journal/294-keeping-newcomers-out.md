@@ -34,3 +34,5 @@ Until they are ready they look like newcomers, and the same player could seat th
 
 **Still open: false sources.** A peer that knows no running voter or contact has nobody to prefer to made-up followers that claim its rounds. In simulation, such a guest was live after 3.5 s with only a friend to serve it, and still replayed after a minute among 400 of them.
 With a running contact, a stream of strangers cost it only 6 s. The test is `known_issue_false_sources…` in the same file.
+
+What is still open has an expected failure, `known_issue_one_holder_of_the_invite_seats_enough_voters_to_stop_the_world`.

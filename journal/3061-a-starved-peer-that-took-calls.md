@@ -29,3 +29,5 @@ A peer that has caught up may also take calls, and fall behind again. Its cause 
 **Cost.** A peer that would just have coped refuses some calls.
 
 **Tests.** `a_peer_that_cannot_keep_up_says_so_after_a_few_turns_and_refuses_calls_at_once` and `known_issue_calls_hang_that_a_peer_takes_just_as_it_begins_to_starve`, in [`starvation.rs`](../crates/lab/tests/starvation.rs).
+
+What is still open has an expected failure, `known_issue_a_peer_that_alone_is_starved_falls_behind`.

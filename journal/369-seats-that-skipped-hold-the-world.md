@@ -8,7 +8,7 @@
 
 **Test.** `catching_up::a_world_goes_on_after_one_seat_has_lost_its_log…`, with real peers. **Cost.** One more stretch of the log, for 64 rounds.
 
-**Open** where the retention is smaller than 64 rounds of traffic, or a player gives a younger checkpoint: the lab's `known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log`.
+**Open** where the retention is smaller than 64 rounds of traffic, or a player gives a younger checkpoint: the lab's `known_issue_seats_that_are_given_a_young_checkpoint_hold_the_world`.
 We tried keeping those 64 rounds however many checkpoints they span. The lab's case then passed, but two tests of the bound on a log's size failed, so that was undone.
 
 Counting a skipped seat in full if seats had named its checkpoint would end the hold, but one misled seat could then make liars of others. That trades a stall for a wrong answer, and was not built.

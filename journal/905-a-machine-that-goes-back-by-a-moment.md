@@ -9,6 +9,6 @@ But in 7 runs, all with a copy that was 0.3 s old, the peer said `live` afterwar
 **Why it is open.** The copy has the memory and the inputs of a peer that was paused for 0.3 s, and the others see just what a cheater would show them.
 Every peer would have to stop publishing for a window after each short pause.
 
-**Test.** `known_issue_a_machine_that_goes_back_by_a_moment_is_barred_from_publishing`, in the stories' `old_copies.rs`.
+**Test.** `known_issue_a_machine_that_goes_back_by_a_moment_is_live_and_barred`, in the stories' `old_copies.rs`.
 
 [1661](1661-two-stuck-rows-fewer.md) has since cut the first bar to 96 rounds.
