@@ -17,3 +17,5 @@
 **The cost.** A game with such a rule must be mended before it opens. A move that set such a timer was taken and is now refused, so its players must update together.
 
 **The tests.** `ARuleThatWouldNotRunToItsEndIsRefused` in `bindings/csharp/tests/States.cs`, and tests of the same name in `test_session.py` and `session.test.ts`.
+
+**A fault of the fix.** An independent model that tested it found that Node.js ran a getter named `left` while it looked for that hook, so the game did not open. Getters are now passed over, as "a game may have a getter with the name of a hook" shows.

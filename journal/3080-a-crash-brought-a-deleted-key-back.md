@@ -6,8 +6,8 @@
 
 **Cause.** The crash undid the deletion in `localStorage`, and a key there always came first. So it overwrote the only copy of the new key.
 
-**Fix.** `localStorage` notes which key has been copied to IndexedDB. That key gives way to the copy. Any other still comes first, as one of commit 427adc4f or one that a page has restored by hand must.
+**A failed cure.** `localStorage` noted which key had been copied to IndexedDB, and that key gave way to the copy. An independent model that tested this found that a page which imports a saved `localStorage` then silently stays the player of its first visit. To the package, an import and such a crash look the same. An import needs no fault, so the cure was taken out.
 
-**Test.** "a crash that undoes the deletion of an old key…" in [`visits.test.js`](../bindings/browser/test/visits.test.js). It puts the old contents back by hand, since a real crash loses them only now and then.
+**Fix, in part.** A key in `localStorage` still comes first. The one that it replaces is now kept in the database, as `replaced key`, so that the page can get it back.
 
-**What is left,** from reading. The note is as slow to reach the disk as the key. If the first visit with this release, the deletion and the crash all fall within one of the browser's writes, the old key looks like one that was restored.
+**Tests.** "a restored localStorage brings its player back…" and the expected failure "a page is still its new player…", in [`visits.test.js`](../bindings/browser/test/visits.test.js). They put the old contents back by hand, since a real crash loses them only now and then.

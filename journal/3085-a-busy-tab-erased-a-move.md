@@ -8,6 +8,8 @@
 
 **Fix.** The browser tells a tab of that write afterwards, with its text. If the storage no longer has that text, the tab takes its moves in.
 
+**A failed cure** took in every such text. An independent model that tested it froze a tab, which at its thaw heard of all the other's earlier writes, and made three moves again that a recovery had given up. Only the last text counts now, once 200 ms have passed with no other.
+
 **Test.** "a tab takes in the moves that its own write has replaced unseen", in [`visits.test.js`](../bindings/browser/test/visits.test.js), sends that event by hand. The real race was run twice with the fix, and lost nothing.
 
-**What is left,** from reading. The busy tab must outlive its task. The move that it adopts comes after its own.
+**What is left,** from reading. The busy tab must outlive its task by that long. The move that it adopts comes after its own.

@@ -50,7 +50,10 @@ export async function keepKey(choose: (kept: string | undefined) => string): Pro
     const reading = store.get("key");
     reading.onsuccess = () => {
       key = choose(reading.result);
-      if (key !== reading.result) store.put(key, "key");
+      if (key === reading.result) return;
+      // A crash can bring a deleted key back to `localStorage`, and then this was the new key's only copy.
+      if (reading.result) store.put(reading.result, "replaced key");
+      store.put(key, "key");
     };
   });
   return key;

@@ -11,6 +11,9 @@ export interface KeyOptions {
   key?: Uint8Array;
 }
 
+/** A tab that thaws hears of all earlier writes at once, so one counts as the last only after this long. */
+const QUIET_MS = 200;
+
 export const random = (): Bytes => crypto.getRandomValues(new Uint8Array(32));
 export const toText = (bytes: Bytes): string => btoa(Array.from(bytes, (it) => String.fromCharCode(it)).join(""));
 export const toBytes = (text: string): Bytes => Uint8Array.from(atob(text), (it) => it.charCodeAt(0));
@@ -42,14 +45,9 @@ export class Shelf {
   }
 
   async #storedKey(): Promise<string> {
-    // A crash can bring a deleted key back to the storage. So one that has been copied gives way to the copy.
-    const isNews = (): boolean => this.get("key") !== this.get("copied:key");
-    const choose = (kept?: string): string => (isNews() && this.get("key")) || kept || this.get("key") || toText(random());
-    const copied = this.#hasCopies ? await keepKey(choose).catch(() => "") : "";
-    const key = this.#hasCopies ? copied || this.get("key") : choose();
-    const isStored = key !== "" && (key === this.get("key") || this.set("key", key));
-    if (copied && isStored && isNews()) this.set("copied:key", key);
-    if (copied || isStored) return key;
+    const choose = (kept?: string): string => this.get("key") || kept || toText(random());
+    const key = this.#hasCopies ? await keepKey(choose).catch(() => this.get("key")) : choose();
+    if (key && (key === this.get("key") || this.set("key", key) || this.#hasCopies)) return key;
     throw new Refused("disk", "the player's new key cannot be stored; free some of this site's storage, or pass `key`");
   }
 
@@ -79,12 +77,15 @@ export class Shelf {
   }
 
   /**
-   * Tells of each text that another tab has stored under a name and that is gone again, until the result is called.
+   * Tells of the last text that other tabs have stored under a name, if that is gone again, until the result is called.
    * A tab that is busy does not see the others' writes, so its own may replace them.
    */
   onReplaced(name: string, listener: (text: string) => void): () => void {
+    let timer: ReturnType<typeof setTimeout> | undefined;
     const heed = ({ storageArea, key, newValue }: StorageEvent): void => {
-      if (storageArea === this.#storage && key === `murmuration:${name}` && newValue && newValue !== this.get(name)) listener(newValue);
+      if (storageArea !== this.#storage || key !== `murmuration:${name}`) return;
+      clearTimeout(timer);
+      timer = setTimeout(() => newValue && newValue !== this.get(name) && listener(newValue), QUIET_MS);
     };
     globalThis.addEventListener?.("storage", heed);
     return () => globalThis.removeEventListener?.("storage", heed);

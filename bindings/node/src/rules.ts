@@ -3,7 +3,7 @@
 import { markBuiltins } from "./builtins.js";
 import { allowKeysIn } from "./loans.js";
 import { warn } from "./platform.js";
-import { adopt, adoptState, type Changes, migrate, rehearse, transact, undo, unwrap, wrap } from "./state.js";
+import { adopt, adoptState, type Changes, isAccessor, migrate, rehearse, transact, undo, unwrap, wrap } from "./state.js";
 
 /** Throw it to refuse a move. Its message is stored, so it must be the same at every peer. */
 export class Illegal extends Error {}
@@ -90,7 +90,7 @@ const unending = (rule: string) =>
 
 /** Only async functions and generators have such a tag. */
 function requireEnding(game: GameClass, rule: string): void {
-  if (game.prototype[rule]?.[Symbol.toStringTag]) throw unending(rule);
+  if (!isAccessor(game.prototype, rule) && game.prototype[rule]?.[Symbol.toStringTag]) throw unending(rule);
 }
 
 /** A plain function can still return a promise, as an async one does once it is compiled for an older engine. */

@@ -7,7 +7,7 @@
 
 import { Mark, requireUnchanged } from "./builtins.js";
 import { allowKey, borrow, giveBack, isBorrowed, isData, isHidden, restore, savedKeys, sortedCopy } from "./loans.js";
-import { define, hole, isObject, namedKeys, proxies, requireKey, sortedKeys, targets, unwrap, withOwnProxies } from "./values.js";
+import { define, hole, isObject, namedKeys, proxies, requireKey, sortedKeys, targets, unwrap, withOwnProxies, withoutProxies } from "./values.js";
 
 /** The levels of one value that a rule stores. */
 const MAX_VALUE_DEPTH = 64;
@@ -64,7 +64,7 @@ function noteChange(changes: Changes, target: any, key: string, value: unknown):
 }
 
 /** Whether the game's class has a getter or a setter of that name. */
-function isAccessor(target: object, key: string | symbol): boolean {
+export function isAccessor(target: object, key: string | symbol): boolean {
   for (let it = target; it && it !== Object.prototype; it = Object.getPrototypeOf(it)) {
     const property = Object.getOwnPropertyDescriptor(it, key);
     if (property) return !Object.hasOwn(property, "value");
@@ -140,15 +140,17 @@ const handler: ProxyHandler<any> = {
   preventExtensions: () => false,
 };
 
-/** Through a proxy, each of these would take a trap for every item that it moves. */
-const MOVERS = new Map<unknown, unknown>(
-  [Array.prototype.shift, Array.prototype.unshift, Array.prototype.splice].map((method) => [
-    method,
+/** Through a proxy, each of these would take a trap for every item that it moves or compares. */
+const ARRAY_WALKS = new Map<unknown, unknown>(
+  (["shift", "unshift", "splice", "includes", "indexOf", "lastIndexOf"] as const).map((name) => [
+    Array.prototype[name],
     function (this: unknown[], ...args: unknown[]): unknown {
-      const target = unwrap(this);
-      if (!running?.isRehearsal || target === this) return Reflect.apply(method, this, args);
-      const result = Reflect.apply(method, target, args.map(borrow));
-      return method === Array.prototype.splice ? result.map((it: unknown) => child(target, it)) : child(target, result);
+      const [method, target] = [Array.prototype[name], unwrap(this)];
+      // A frozen array holds proxies.
+      const holdsProxies = !Object.isExtensible(target) && isObject(args[0]);
+      if (!running?.isRehearsal || target === this || holdsProxies) return Reflect.apply(method, this, args);
+      const result = Reflect.apply(method, target, args.map((it) => unwrap(borrow(it))));
+      return name === "splice" ? result.map((it: unknown) => child(target, it)) : child(target, result);
     },
   ]),
 );
@@ -158,7 +160,7 @@ const asIfPlain: ProxyHandler<any> = {
   get(target, key, proxy) {
     if (Object.hasOwn(target, key)) return child(target, Reflect.get(target, key, proxy));
     const inherited = isData(target) && isHidden(key) ? undefined : Reflect.get(target, key, proxy);
-    return MOVERS.get(inherited) ?? inherited;
+    return ARRAY_WALKS.get(inherited) ?? inherited;
   },
   getOwnPropertyDescriptor(target, key) {
     const property = Reflect.getOwnPropertyDescriptor(target, key);
@@ -166,7 +168,7 @@ const asIfPlain: ProxyHandler<any> = {
   },
   has: (target, key) => Object.hasOwn(target, key) || (key in target && !(isData(target) && isHidden(key))),
   ownKeys: (target) => [...Array.from(handler.ownKeys!(target)), ...Object.getOwnPropertySymbols(target)],
-  set: (target, key, value) => (isHidden(key) ? define(target, key, borrow(value)) : Reflect.set(target, key, borrow(value))),
+  set: (target, key, value) => (isHidden(key) ? define : Reflect.set)(target, key, unwrap(borrow(value))),
   defineProperty(target, key, property) {
     // A proxy must give out exactly what a frozen field holds.
     const now = asIfPlain.getOwnPropertyDescriptor!(target, key);
@@ -176,7 +178,8 @@ const asIfPlain: ProxyHandler<any> = {
   },
 };
 
-const rehearsed = <T extends object>(value: T): T => (targets.has(value) ? value : wrap(value, asIfPlain));
+/** A proxy would break a `Map` or the like, which only a clone can have put there. */
+const rehearsed = <T extends object>(value: T): T => (targets.has(value) || !(Array.isArray(value) || isData(value)) ? value : wrap(value, asIfPlain));
 
 /** A part of the state as games see it. */
 export function wrap<T>(value: T, traps = handler): T {
@@ -236,7 +239,7 @@ export function rehearse<T extends object>(old: object, fresh: T, fill: (fresh: 
       try {
         return clone(value);
       } catch {
-        return rehearsed(adopt(value, MAX_STATE_DEPTH));
+        return rehearsed(clone(withoutProxies(value)));
       }
     };
     Object.values(fresh).forEach(borrow);

@@ -26,6 +26,20 @@ export function withOwnProxies(work: () => void): void {
   }
 }
 
+/** The same value for `structuredClone`, which refuses a proxy anywhere in it. */
+export function withoutProxies(given: unknown, copies = new Map<object, object>()): any {
+  const value = unwrap(given);
+  if (!isObject(value) || copies.has(value)) return copies.get(value) ?? value;
+  const inner = (it: unknown): unknown => withoutProxies(it, copies);
+  const begin = <T extends object>(copy: T): T => (copies.set(value, copy), copy);
+  if (value instanceof Map) return [...value].reduce((copy, [key, it]) => copy.set(inner(key), inner(it)), begin(new Map()));
+  if (value instanceof Set) return [...value].reduce((copy, it) => copy.add(inner(it)), begin(new Set()));
+  if (!Array.isArray(value) && Object.prototype.toString.call(value) !== "[object Object]") return value;
+  const copy = begin(Array.isArray(value) ? new Array(value.length) : {});
+  for (const [key, it] of Object.entries(value)) define(copy, key, inner(it));
+  return copy;
+}
+
 export function sortedKeys(target: object): string[] {
   const keys = Object.getOwnPropertyNames(target);
   return keys.filter(isIndex).concat(keys.filter((key) => !isIndex(key)).sort());

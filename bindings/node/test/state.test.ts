@@ -176,6 +176,8 @@ test("a constant that a migration stores and then changes is as it was for the n
   migrations.push("const d = structuredClone(old.d); d.x = START; d.x.gold++; this.d = d", `structuredClone([old.d]); ${migrations[1]}`);
   const plainUses = ['old.d.hasOwnProperty("x")', "`${old.d}`", "Object.freeze(old)", "Object.seal(old)", 'if (!("valueOf" in old)) throw 0'];
   plainUses.push('Object.defineProperty(old, "it", { get: () => 1 }); ({ ...old }); old.it', "old[Symbol()] = 1", "old.l = []; old.l[3] = 0");
+  plainUses.push('structuredClone(new Map([["d", old.d]])).get("d").x', "structuredClone({ d: old.d, s: new Set([old.d]), n: NaN }).s.size");
+  plainUses.push("const loop = [old.d, undefined]; loop.push(loop); structuredClone(loop)", "old.l[0] = old.d; if (old.l.indexOf(old.d)) throw 0");
   migrations.push(...plainUses.map((it) => `${it}; ${migrations[1]}`));
   migrations.push('const { d } = old; Object.defineProperty(d, "x", { value: START }); d.x.gold++; this.d = d');
   migrations.push("old.l.unshift(START); old.d.x = old.l.shift(); old.d.x.gold++; this.d = old.d");
@@ -199,12 +201,30 @@ test("a constant that a migration stores after 50,000 objects is as it was for t
   assert.deepEqual(saved, ['{"gold":2}', '{"gold":2}']);
 });
 
-test("a migration drains a long array from its start in little time", () => {
+test("a migration searches a long array, and drains it from its start, in little time", () => {
   const program = `import { patched, playing } from "${new URL("copies.js", import.meta.url)}";
-    const game = patched(playing(""), "for (this.n = 0; old.l.shift(); ) this.n++");
+    const game = patched(playing(""), "for (this.n = 0; !old.l.includes(0) && old.l.shift(); ) this.n++");
     game.order("load", 0, 1, { d: {}, l: Array(60_000).fill({}) });
     process.exit(Number(game.run("migrate", null) + game.save() !== '{"n":60000}'));`;
   execFileSync("node", ["--input-type=module", "--eval", program], { timeout: 120_000 });
+});
+
+test("known_issue: a migration that searches with a callback takes at most five times as long as on plain data", () => {
+  const [search, l] = ["for (const id of old.l) old.l.find((it) => it === id)", Array.from({ length: 6000 }, (_, at) => at)];
+  const cost = (work: () => unknown) => {
+    const before = process.cpuUsage();
+    work();
+    return process.cpuUsage(before).user;
+  };
+  const game = patched(playing(""), search);
+  game.order("load", 0, 1, { d: {}, l });
+  const [rehearsed, plain] = [cost(() => assert.equal(game.run("migrate", null), "")), cost(() => new Function("old", search)({ l }))];
+  assert.throws(() => assert.ok(rehearsed <= 5 * plain), assert.AssertionError);
+});
+
+test("a game may have a getter with the name of a hook", () => {
+  const game = playing("this.d = this.left", "get left() { return this.l.length; }");
+  assert.equal(game.play(0, 0), "");
 });
 
 test("known_issue: a constant that a migration stores after a clone by another name is as it was for the next one", () => {

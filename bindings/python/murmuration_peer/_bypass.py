@@ -81,8 +81,9 @@ def watch_if_bypassed(game: type) -> None:
     bypasses = _BYPASSES | {name for name, it in members if id(it) in methods}
     codes = [code for _, it in members for part in _entries(it) for code in _codes(part)]
     # A function holds its module's variables, wherever it is kept. This misses those of `gc.freeze`.
-    users = gc.get_referrers(*map(vars, modules.values()))
-    codes += [code for it in users if type(it) is FunctionType for code in _codes(it)]
+    homes = {id(vars(it)) for it in modules.values()}
+    users = [it for it in gc.get_objects() if type(it) is FunctionType]
+    codes += [code for it in users if id(it.__globals__) in homes for code in _codes(it)]
     found = [it for it in codes if bypasses & {*it.co_names} and not _is_harmless(it, bypasses)]
     # A field that no record has yet is named by a string in that code.
     names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
@@ -110,7 +111,9 @@ def _modules(game: type) -> dict[str, Any]:
     has no record."""
     homes = {it.__module__ for it in [*borrowers] if not is_library(it.__module__)}
     names, found = [it.__module__ for it in game.__mro__], {}
-    packages = {it.partition(".")[0] for it in names if not is_library(it)}
+    # Under `python -m`, a module's name is `__main__`.
+    parents = [getattr(sys.modules.get(it), "__package__", None) or it for it in names]
+    packages = {it.partition(".")[0] for it in names + parents if not is_library(it)}
     for name in names:
         is_wanted = name in homes or name.partition(".")[0] in packages
         if name not in found and name in sys.modules and (is_wanted or _is_own(name)):

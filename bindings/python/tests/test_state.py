@@ -629,6 +629,14 @@ def test_object_setattr_is_undone_wherever_the_game_is_installed(
     game.run("start")
     assert game.save() == "{}"
 
+    # As under `python -m`.
+    main = vars(sys.modules["__main__"])
+    for name, it in runpy.run_module(f"{home}.rules", run_name="__main__").items():
+        monkeypatch.setitem(main, name, it)
+    game = Copy(main["Using"])
+    game.run("start")
+    assert game.save() == "{}"
+
 
 def test_a_constructor_that_sets_its_own_fields_slows_no_read(module: Any) -> None:
     source = """
