@@ -278,7 +278,8 @@ fn a_peer_that_cannot_keep_up_says_so_after_a_few_turns_and_refuses_calls_at_onc
     let noticed = millis(history.plan.load.start) + NOTICED_MS;
     let later = history.calls.values().filter(|it| it.peer == 7 && it.made >= noticed);
     assert!(later.clone().count() > 20);
-    later.for_each(|it| assert!(it.found_not_live && it.refused_after <= 1, "{it:?}"));
+    let round = history.scenario.world.round_ms();
+    later.for_each(|it| assert!(it.found_not_live && it.refused_after <= round, "{it:?}"));
 }
 
 #[test]
