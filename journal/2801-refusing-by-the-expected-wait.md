@@ -26,3 +26,4 @@ The large runs vary a hundredfold with any change, so they do not show harm, but
 **Left to try.** Shorten the seal itself: find why rounds are contested on full lines after a cut, and why one peer of a wave falls behind. After a reboot, the contested rounds might take their later attempts together.
 
 **Tests.** `known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats` and `known_issue_a_peer_that_is_losing_ground_takes_calls_that_hang`, in the stories' `calls.rs`. Four and five calls hang there, for up to 62 and 46 rounds, and each test allows only a little more. The two large cases are long searches in the lab's `deadline.rs`.
+They allow 30 and 450 hung calls and no miss, where they have 23 and 391. `heal-minority` also has three relapses, and its last peer is live after 16.1 s.
