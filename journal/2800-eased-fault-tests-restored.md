@@ -31,7 +31,7 @@
 | The bindings' showdowns | The old assertion is back, in a second test that kills the daemon once it has seen its commitment. With the old timing it would fail by chance, since a second commitment is [documented](1600-a-second-commitment.md). That has no expected failure |
 | Modelled clients | A gateway counts as live for 2 s again. The runs of 90,000 **were not repeated.** A hub's clients still cost it nothing, since shipped clients leave hubs, and the other members are charged for them |
 | The swarm's router | Kept, as a repair of the harness |
-| `layers.rs` | The old rule finds cycles in six modules of the protocol besides `peer`. They are listed, and any other fails |
+| `layers.rs` | The old rule finds cycles in seven modules of the protocol besides `peer`. They are listed, and any other fails |
 | The first audit's games | They resume by bare position again. `checksum_needed` is counted as a known issue after a recovery or a trusted start, and is a breach otherwise. `copies` shows it, on real daemons |
 | The ordeal's readers | Kept. Only a place that was refused is given whole, and a third of the others |
 | P18 | Its words are as they were. Its check never changed |

@@ -236,7 +236,8 @@ fn imports_go_downward_and_form_no_cycle() {
 fn only_listed_modules_of_the_protocol_form_a_cycle_with_their_own_files() {
     assert_layered(("chain", CHAIN), |it| ["clients", "ledger"].contains(&it));
     assert_layered(("core", CORE), |it| {
-        ["peer", "council/exchange", "restart", "spread", "sync/catchup"].contains(&it)
+        ["peer", "council/exchange", "members/membership", "restart", "spread", "sync/catchup"]
+            .contains(&it)
     });
 }
 
