@@ -15,6 +15,7 @@ Three parcels in 10,000 have so few watchers among 22 hubs. But nearly half of t
 
 **Fix.** A hub that is starved, while most of its neighbours are not, watches twice as many parcels. With that applied only from round 127 on, so that the run was the same until then, the round was sealed at its first attempt.
 Applied throughout, seeds 1 to 8 have no hung call, and a p99 of 2.2 to 2.6 s. Other hubs behave as they did.
+The figures here are from before [a change to the clock](391-a-slow-timer.md#a-cure-that-was-taken-out) was taken out. The long search passes without that too.
 
 **Wrong guess.** That the slow hubs got the parcel too late to watch it, as in [1401](1401-hubs-that-resign.md). All had it at least 260 ms before the round's end.
 

@@ -19,7 +19,10 @@ These are its calls with no answer for 40 rounds, on seeds 1, 2 and 3. No other 
 | 3% | 33, 8, 12 | 24, 6, 0 | 349 | 332 |
 | 4% | 2, 0, 0 | 2, 0, 0 | 398 | 398 |
 
-On seed 1 at 3%, the starved peer had 871 late deliveries, where it had none. That was not traced.
+On seed 1 at 3%, the starved peer had 871 late deliveries, where it had none. That was not traced. All these runs had [a change to the clock](391-a-slow-timer.md#a-cure-that-was-taken-out) that has since been taken out.
+
+We also let one of six real daemons run for 20 ms in every half second, once with each build. It refused the calls from 1.6 s on, where it had from 2.6 s, and three calls ended as unknown, where five had.
+A refusal still waited up to 2.1 s for the daemon's turns. With only 2 ms it said `holding` in both builds, and answered after up to 10 and 15 s.
 
 **Considered.** The age of the next open round is no sign, since the old heartbeats set that back with the clock. Nor is the average wait for a turn: when this rule first held it was 71 ms, as it is at hubs that cope.
 
