@@ -426,8 +426,8 @@ paths:
         Call it when the game starts, and after a `lost` gap. Load the snapshot, then follow the
         stream after its place. After a desync it is always a sealed one.
 
-        The call speaks for the peer's game, and ends its desync. With the read-only token it
-        changes nothing.
+        The call speaks for the peer's game, so it ends its desync and a declaration of `--no-game`.
+        With the read-only token it changes nothing.
       parameters:
         - name: at_least
           in: query
@@ -1009,7 +1009,7 @@ components:
             `delivered`: its event has this `id`, `position` and `place`. `pending`: its event is on its way, or
             the peer has yet to see the rounds that could hold it; ask again. `never`: it has no event,
             and will have none unless it is published again. `unknown`: its event could be in history
-            that the peer has forgotten, or that nobody retains.
+            that the peer has forgotten, that nobody retains, or that a recovery gave up.
         id: { type: string }
         position: { type: integer, minimum: 1 }
         place: { $ref: "#/components/schemas/Place" }

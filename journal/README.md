@@ -353,6 +353,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2801](2801-refusing-by-the-expected-wait.md) Refusing calls by the expected wait did not stop them hanging
 - [3060](3060-too-few-watchers-among-starved-hubs.md) Too few watchers among starved hubs
 - [3061](3061-a-starved-peer-that-took-calls.md) A starved peer that went on taking calls
+- [3062](3062-world-time-on-a-swinging-delay.md) World time runs slow while the delay swings
 
 ### Found while checking the fixes
 

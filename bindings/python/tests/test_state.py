@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import random
+import runpy
 import signal
 import subprocess
 import sys
