@@ -297,11 +297,6 @@ impl Ledger {
         !self.voters.is_empty()
     }
 
-    /// Whether the owner has named this peer as a voter, or has named nobody.
-    pub fn may_join_as_voter(&self, id: PeerId) -> bool {
-        self.voters.is_empty() || self.voters.contains(&id)
-    }
-
     /// How many members there will be once every sealed change has taken effect.
     pub fn members(&self) -> usize {
         self.roster.staying()
