@@ -317,6 +317,23 @@ fn it_stops_when_it_is_told_to_and_says_that_it_is_needed_back() {
 }
 
 #[test]
+fn two_banned_voters_that_hear_each_other_stop_once_the_world_turns_them_away() {
+    let world = World::with("--round-ms 100");
+    let a = world.found("a");
+    let [_b, _c, d, e] = world.join_all(["b", "c", "d", "e"], &a);
+    for key in ["d", "e"].map(|name| world.succeeds(&format!("id --data {name}"))) {
+        world.orders(&format!("world ban --world world --data e --player {key}"));
+    }
+    [&d, &e].iter().for_each(|it| it.process.signal("STOP"));
+    let banned = a.status()["round"].as_u64().unwrap();
+    eventually("they are cut off", || (a.status()["round"].as_u64()? > banned + 130).then_some(()));
+    [&d, &e].iter().for_each(|it| it.process.signal("CONT"));
+    let woken = std::time::Instant::now();
+    [d, e].into_iter().for_each(|it| assert_stops(it, "revoked"));
+    assert!(woken.elapsed().as_secs() < 35, "they ran on for {:?}", woken.elapsed());
+}
+
+#[test]
 fn doctor_finds_what_would_keep_a_peer_from_starting() {
     let world = World::with("--round-ms 20 --certified");
     certify(&world, "a");

@@ -237,7 +237,7 @@ pub(crate) struct Standing {
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
-    /// Whether anyone has done so since the last word from any peer.
+    /// Whether anyone has done so since it last delivered a round. Mere words may come from peers that are barred too.
     is_turned_away: bool,
     /// Since when they have said that it is barred, with no other word from anyone.
     shunned_since: Option<Instant>,
@@ -296,7 +296,11 @@ impl Standing {
     }
 
     pub fn spoken_to(&mut self) {
-        (self.is_turned_away, self.shunned_since) = (false, None);
+        self.shunned_since = None;
+    }
+
+    pub fn delivered(&mut self) {
+        self.is_turned_away = false;
     }
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
