@@ -22,3 +22,5 @@ The test of 415 also demands that the repaired folder names no checkpoint and no
 To drop them would lose the only addresses that work if the recovered peer has gone. So after 5 s of `contacts_silent` it goes by the roster in its log, as it would if it were started with no contact, and the two then take turns.
 A start by hand with `--join` still waits for those contacts, since its player may have chosen them because the log is not to be believed.
 The test is `nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts`.
+
+An independent model that tested the turns saw a repaired peer that was cut off say `folder_is_copy` for about 3 s at each swap of its contacts. That was not traced.

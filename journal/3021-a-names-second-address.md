@@ -14,7 +14,10 @@ A founder asks all the addresses of its lasting contacts whether the world alrea
 | Give the core one contact for each address | Witnesses are counted by their contacts |
 | Take turns while live too | A change of contacts has a peer call them, so a large world would call its host every minute |
 
-**Cost.** Each dead address delays a join by 3 s.
+**A fault of the fix.** An independent model that tested it gave the name a second address at which another peer ran. While the host was down, that peer's refusal ended the newcomer as being in another world.
+Now every address that a contact has had must refuse. The test is `a_newcomer_waits_for_its_contacts_silent_address…` in [`nodes.rs`](../crates/murmuration/tests/nodes.rs).
+
+**Cost.** Each dead address delays a join by 3 s. A newcomer with another world's file waits, and is not told so, if one of its contact's addresses is dead.
 
 **Limit.** A native client's WebTransport still dials one address. From reading, its WebSocket tries them all.
 

@@ -352,6 +352,28 @@ fn a_newcomer_with_another_worlds_file_is_told_so_although_its_contacts_keep_cha
     });
 }
 
+/// As when its contact's name has two addresses, and another peer has the second.
+#[test]
+fn a_newcomer_waits_for_its_contacts_silent_address_although_another_refuses() {
+    let (mut host, dir) = (player(&new_world(), None), TempDir::new().unwrap());
+    let (other, contact) = (player(&new_world(), None), host.node.status().contact);
+    let options = options(&host.options.world, &dir, Some(&host));
+    host.node.stop().wait();
+    let newcomer = Node::start(options).unwrap();
+    let dial = |addr| {
+        let join = Some(vec![Contact { addr, ..contact }.into()]);
+        newcomer.set_roots(NewRoots { join, ..NewRoots::default() });
+    };
+    dial(other.node.status().contact.addr);
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(newcomer.stopped().try_take().is_none());
+
+    host.options.listen = contact.addr;
+    host.node = Node::start(host.options.clone()).unwrap();
+    dial(contact.addr);
+    until(|| newcomer.status().phase == Phase::Live);
+}
+
 #[test]
 fn a_revocation_from_next_year_is_refused() {
     let ((mut world, owner), dir) = (WorldFile::generate(), TempDir::new().unwrap());
