@@ -18,3 +18,8 @@
 
 **Attacks.** An independent model that tested this on real daemons lost an event when the recovering peer had crashed and was not yet evicted. A peer that holds now keeps calling up to nine voters too (`a_peer_that_holds_keeps_calling_a_crashed_voter…`).
 `a_roll_call_dials_a_survivor…` waits until the knocks at its survivor have grown rare, so that survivor is now a contact that is not on the roster. [2890](2890-a-recoverer-that-nobody-kept-calling.md) has three more cases.
+
+**A survivor that tells of a recovery.** An independent model that tested the fixes lost 10 of 11 events on real daemons, at a folder that an earlier recovery had dismissed and that was no longer among the last eight.
+The survivor had told it of that recovery, but only a roll call made a peer a stranger that is asked. A true recovery now does too, and the finder's script kept 11 of 11 in three runs of three.
+Those calls grow rare as the recovery ages, so a folder that has only just started may still miss them.
+The test is `so_is_a_stranger_that_tells_of_a_recovery`. Its first form passed without the fix, since it hid only two kinds of the survivor's messages.

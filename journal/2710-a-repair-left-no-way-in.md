@@ -20,5 +20,5 @@ The test of 415 also demands that the repaired folder names no checkpoint and no
 
 **A peer that repairs itself** had the same wait, as an independent model that tested the fixes found on real daemons. It starts again with the contacts of its last run, and without its ticket's checkpoint, so those became bare witnesses.
 To drop them would lose the only addresses that work if the recovered peer has gone. So after 5 s of `contacts_silent` it goes by the roster in its log, as it would if it were started with no contact, and the two then take turns.
-A start by hand with `--join` still waits for those contacts, since its player may have chosen them because the log is not to be believed.
+A start by hand with `--join` still waits for those contacts, since its player may have chosen them because the log is not to be believed (`known_issue_one_that_is_repaired_by_hand…`).
 The test is `nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts`.

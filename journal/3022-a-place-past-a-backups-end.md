@@ -10,6 +10,6 @@
 
 **Other design.** The same at every live peer. But one that lags for longer than that would tell its game to throw a true state away.
 
-**Limit.** At a follower, or where several seats were restored, the reader still waits until the new run gets as far. It gets no wrong event.
+**Limit.** At a follower, or where several seats were restored, the reader still waits until the new run gets as far. It gets no wrong event. `known_issue_its_follower_lets_such_a_reader_wait` shows that.
 
 **Test.** `a_lone_host_refuses_a_place_from_past_the_end_of_its_backup…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).

@@ -241,3 +241,26 @@ fn a_service_starts_in_a_folder_that_root_has_founded_or_tried() {
         .args("run --world world --data state --listen 127.0.0.1:0 --api 127.0.0.1:0".split(' '));
     stop(world.start_with("state", service));
 }
+
+/// Only root can run it. For others it ends as expected, and shows nothing.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the service cannot open root's files")]
+fn known_issue_a_run_as_root_leaves_files_of_its_own_in_a_services_folder() {
+    use std::os::unix::fs::MetadataExt;
+
+    const SERVICE: u32 = 61_234;
+    assert!(rustix::process::geteuid().is_root(), "the service cannot open root's files");
+    let world = World::new();
+    drop(world.found("state"));
+    let mut chown = Command::new("chown");
+    chown.args(["-R", &SERVICE.to_string()]).arg(world.path("state"));
+    assert!(chown.status().unwrap().success());
+    let peer = world.start("state", "--trust-folder").live();
+    eventually("it publishes", || (peer.publish(b"hello").status == 200).then_some(()));
+    drop(peer);
+    let files = ["state", "state/log"].map(|it| fs::read_dir(world.path(it)).unwrap());
+    let mut files = files.into_iter().flatten().map(|it| it.unwrap().metadata().unwrap());
+    let is_shut = files.any(|it| it.uid() != SERVICE && it.mode() & 0o006 != 0o006);
+    assert!(!is_shut, "the service cannot open root's files");
+}

@@ -52,7 +52,7 @@ pub(crate) struct RollCalls {
     unwitnessed: Option<(Round, Time)>,
     /// The last peer that turned this one away, why, and when.
     refusal: Option<(PeerId, Option<Barred>, Time)>,
-    /// The last peers that have called the roll here and that its roster lacks. They may have joined since.
+    /// The last peers that have called the roll here or told of a recovery, and that its roster lacks. They may have joined since.
     strangers: Vec<PeerId>,
     /// When the former members are next to be asked.
     former_due: Time,
@@ -154,7 +154,7 @@ impl RollCalls {
         (now.since(then) < REFUSAL_LIFE && !self.ignored.contains(&by)).then_some((by, why))
     }
 
-    /// Another peer has called the roll.
+    /// Another peer has called the roll, or told of a recovery.
     pub fn on_call(&mut self, ledger: &Ledger, from: PeerId) {
         if ledger.roster.address(from).is_none() && !self.strangers.contains(&from) {
             self.strangers.insert(0, from);

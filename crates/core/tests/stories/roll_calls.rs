@@ -183,6 +183,32 @@ fn a_stranger_that_calls_the_roll_is_asked_in_turn() {
     }));
 }
 
+/// The folder is no longer among the last who left, so the survivor calls it only to tell of the recovery that dismissed it.
+#[test]
+fn so_is_a_stranger_that_tells_of_a_recovery() {
+    let mut village = Village::of(3);
+    [0, 2].into_iter().for_each(|index| village.cut_power(index));
+    crate::owner::recover(&mut village, 1);
+    let survivor = village.add(1);
+    village.run(20.0);
+    assert!(village.accepts(survivor, "a move"));
+    village.cut_power(1);
+    let mut is_asked = false;
+    village.forger = Some(Box::new(move |from, to, frame| {
+        is_asked |=
+            (from, to) == (0, survivor) && matches!(frame, Frame::Message(Message::CallRoll));
+        if to == 0 && !is_asked && !matches!(frame, Frame::Message(Message::Recovery(_))) {
+            *frame = Frame::Message(Message::AskRecovery(Default::default()));
+        }
+    }));
+    village.start(0, 1);
+    village.run(60.0);
+    village.with(0, |peer, now| peer.call_roll(now)).unwrap();
+    village.run(50.0);
+    let roll = village.with(0, |peer, _| peer.roll().expect("it is over").clone());
+    assert_eq!(roll.survivors.len(), 1, "the survivor is not asked");
+}
+
 #[test]
 #[should_panic(expected = "the survivor is not found")]
 fn known_issue_a_roll_call_misses_a_survivor_if_neither_has_the_others_address() {

@@ -254,6 +254,20 @@ fn a_lone_host_refuses_a_place_from_past_the_end_of_its_backup_although_it_never
     );
 }
 
+#[test]
+#[should_panic(expected = "the reader is not told")]
+fn known_issue_its_follower_lets_such_a_reader_wait() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    (options.join, options.follow_only) = (vec![ann.status().contact.into()], true);
+    let bob = game.run(options);
+    answer(bob.live()).unwrap();
+    let mut stream = bob.subscribe(Bookmark { position: Position(20), ..ann.place() });
+    let told = stream.next_timeout(Duration::from_secs(10));
+    assert!(!matches!(told, Ok(None)), "the reader is not told");
+}
+
 /// The folder was only moved, so no event was given up.
 #[test]
 #[should_panic(expected = "a position that it has served is refused")]
@@ -812,9 +826,8 @@ fn a_repaired_peer_whose_join_was_given_up_does_not_wait_for_members_that_have_g
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }
 
-#[test]
-fn nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts() {
-    let game = Game::new(20);
+/// Returns Ann, and Cat with its options. It has heard that Ann's recovery gave up its join, and two of its three contacts have gone.
+fn with_a_given_up_join(game: &Game) -> (Node, Node, Options) {
     let (ann, bob) = game.two();
     ann.stop().wait();
     game.go_on_alone(&bob, &["Bob's island"]);
@@ -825,8 +838,15 @@ fn nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts(
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["Ann's island"]);
     options.join.push(ann.status().contact.into());
-    let cat = game.run(options);
+    let cat = game.run(options.clone());
     until(|| cat.status().cause == Cause::GivenUp);
+    (ann, cat, options)
+}
+
+#[test]
+fn nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts() {
+    let game = Game::new(20);
+    let (_ann, cat, _) = with_a_given_up_join(&game);
     let options = cat.options_after_repair();
     cat.stop().wait();
     assert!(!repair(&options.data_dir).unwrap().unwrap().needs_contact);
@@ -834,6 +854,19 @@ fn nor_does_one_that_repairs_itself_and_was_given_those_members_as_its_contacts(
     until(|| cat.status().phase == Phase::Live);
     let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}
+
+#[test]
+#[should_panic(expected = "it waits for its contacts")]
+fn known_issue_one_that_is_repaired_by_hand_and_given_them_again_waits() {
+    let game = Game::new(20);
+    let (_ann, cat, options) = with_a_given_up_join(&game);
+    cat.stop().wait();
+    repair(&options.data_dir).unwrap().unwrap();
+    let cat = game.run(options);
+    std::thread::sleep(Duration::from_secs(20));
+    until(|| cat.status().phase == Phase::Live || cat.status().cause == Cause::ContactsSilent);
+    assert!(cat.status().phase == Phase::Live, "it waits for its contacts");
 }
 
 /// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
