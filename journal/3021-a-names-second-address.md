@@ -15,7 +15,7 @@ A founder asks all the addresses of its lasting contacts whether the world alrea
 | Take turns while live too | A change of contacts has a peer call them, so a large world would call its host every minute |
 
 **A fault of the fix.** An independent model that tested it gave the name a second address at which another peer ran. While the host was down, that peer's refusal ended the newcomer as being in another world.
-Now every address that a contact has had must refuse. The test is `a_newcomer_waits_for_its_contacts_silent_address…` in [`nodes.rs`](../crates/murmuration/tests/nodes.rs).
+Now every address that a contact has had must refuse. The first cure passed its test and not the finder's script, since a late refusal was put down to the address whose turn it then was. The transport now says which has refused. The test is `a_newcomer_waits_for_its_contacts_silent_address…` in [`nodes.rs`](../crates/murmuration/tests/nodes.rs).
 
 **Cost.** Each dead address delays a join by 3 s. A newcomer with another world's file waits, and is not told so, if one of its contact's addresses is dead.
 

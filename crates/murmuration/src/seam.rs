@@ -86,7 +86,8 @@ pub enum Incoming {
         arrived: Instant,
     },
     /// A peer that we dialled turned down our invite, or someone who saw us dial it says so.
-    Refused(PeerId),
+    /// The address is the one that refused, unless the path was relayed.
+    Refused(PeerId, Option<SocketAddr>),
     /// A peer has proved that it takes our invite, so its refusals so far were forged or are out of date.
     Answered(PeerId),
     /// A holder of our invite that we dialled has this other version of the link protocol. With none, all

@@ -364,13 +364,14 @@ fn a_newcomer_waits_for_its_contacts_silent_address_although_another_refuses() {
         let join = Some(vec![Contact { addr, ..contact }.into()]);
         newcomer.set_roots(NewRoots { join, ..NewRoots::default() });
     };
-    dial(other.node.status().contact.addr);
-    std::thread::sleep(Duration::from_secs(10));
+    for addr in [other.node.status().contact.addr, contact.addr].repeat(3) {
+        dial(addr);
+        std::thread::sleep(Duration::from_secs(3));
+    }
     assert!(newcomer.stopped().try_take().is_none());
 
     host.options.listen = contact.addr;
     host.node = Node::start(host.options.clone()).unwrap();
-    dial(contact.addr);
     until(|| newcomer.status().phase == Phase::Live);
 }
 

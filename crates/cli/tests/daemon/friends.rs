@@ -242,15 +242,16 @@ fn a_service_starts_in_a_folder_that_root_has_founded_or_tried() {
     stop(world.start_with("state", service));
 }
 
-/// Only root can run it. For others it ends as expected, and shows nothing.
+/// Only root can run it, so it asserts the fault where others would expect a panic.
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "the service cannot open root's files")]
 fn known_issue_a_run_as_root_leaves_files_of_its_own_in_a_services_folder() {
     use std::os::unix::fs::MetadataExt;
 
     const SERVICE: u32 = 61_234;
-    assert!(rustix::process::geteuid().is_root(), "the service cannot open root's files");
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Skipped: this needs root.");
+    }
     let world = World::new();
     drop(world.found("state"));
     let mut chown = Command::new("chown");
@@ -262,5 +263,5 @@ fn known_issue_a_run_as_root_leaves_files_of_its_own_in_a_services_folder() {
     let files = ["state", "state/log"].map(|it| fs::read_dir(world.path(it)).unwrap());
     let mut files = files.into_iter().flatten().map(|it| it.unwrap().metadata().unwrap());
     let is_shut = files.any(|it| it.uid() != SERVICE && it.mode() & 0o006 != 0o006);
-    assert!(!is_shut, "the service cannot open root's files");
+    assert!(is_shut, "the service can open root's files, so the known issue is cured");
 }

@@ -306,7 +306,10 @@ impl Router {
                 // A newcomer cannot wait for the next round of questions.
                 News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
                 News::Reached => self.homes.reached = Some(now),
-                News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
+                News::Refused(Far::Peer(by), path) => {
+                    let at = if let Path::Direct(addr) = path { Some(addr) } else { None };
+                    self.incoming.push_back(Incoming::Refused(by, at));
+                }
                 News::Answered(Far::Peer(by)) => self.incoming.push_back(Incoming::Answered(by)),
                 News::OtherVersion(other) => {
                     if let Some((Far::Peer(peer), _)) = other {
@@ -321,7 +324,7 @@ impl Router {
                     self.incoming.push_back(Incoming::Barred(by, why))
                 }
                 News::Witness
-                | News::Refused(_)
+                | News::Refused(..)
                 | News::Answered(_)
                 | News::OtherFounding(_)
                 | News::Barred(..) => {}

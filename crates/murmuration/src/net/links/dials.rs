@@ -182,7 +182,7 @@ impl Links {
         }
         // Another path may still lead to the right peer, so the datagrams stay held.
         link.failed = true;
-        self.news.push_back(News::Refused(far));
+        self.news.push_back(News::Refused(far, path));
     }
 
     fn is_unasked(&mut self, path: Path) -> bool {

@@ -57,7 +57,7 @@ pub enum News {
     Witness,
     /// A member has knocked from a public IPv4 host that we never sent to, so no hole was punched for it.
     Reached,
-    Refused(Far),
+    Refused(Far, Path),
     /// A link whose dial had failed has had a true answer.
     Answered(Far),
     OtherVersion(Option<(Far, u32)>),

@@ -201,7 +201,7 @@ impl Internet {
         while let Some(incoming) = host.router.poll_incoming() {
             match incoming {
                 Incoming::Datagram { from, bytes, .. } => host.received.push((from, bytes)),
-                Incoming::Refused(by) | Incoming::OtherFounding(by) => {
+                Incoming::Refused(by, _) | Incoming::OtherFounding(by) => {
                     host.refused_by.insert(by);
                 }
                 Incoming::Answered(by) => _ = host.refused_by.remove(&by),
