@@ -58,6 +58,8 @@ struct Entry {
     valid_until: Option<(HistoryId, Round)>,
     /// No copy's event is before this round. An older event with its key may be one that the world has forgotten.
     signed_at: Round,
+    /// From this round on, no copy can count that another run signed before the call.
+    alone_from: Option<Round>,
     lives: u32,
     /// Its key had no event when it was signed, as far as the client has seen since.
     is_undelivered: bool,
@@ -191,6 +193,7 @@ impl Outbox {
             signed: None,
             valid_until: None,
             signed_at: Round(u64::MAX),
+            alone_from: None,
             lives: 0,
             is_undelivered: chosen.is_none(),
             is_new: chosen.is_none(),
@@ -340,6 +343,9 @@ impl Outbox {
     fn sign(&mut self, now: Time, history: HistoryId, trust: &Trust, ledger: Option<&Ledger>) {
         let until = self.head + LIFE_ROUNDS;
         self.alone_from = Some(self.alone_from.map_or(until, |it| it.min(until)));
+        for entry in &mut self.entries {
+            entry.alone_from = Some(entry.alone_from.map_or(until, |it| it.min(until)));
+        }
         // The keys of the entries so far that may yet be delivered.
         let (mut chain, mut index, mut bytes) = (Vec::new(), 0, 0);
         let (mut must_wait, mut is_after_new) = (false, false);
@@ -360,6 +366,10 @@ impl Outbox {
                 if let Err(answer) = self.sign_one(index, terms, trust, ledger) {
                     self.settle(index, answer);
                     continue;
+                }
+                // Later calls keep their places behind one that can be neither signed nor refused yet.
+                if let Entry { valid_until: None, doom: None, .. } = self.entries[index] {
+                    break;
                 }
                 is_after_new = true;
             }
@@ -411,7 +421,12 @@ impl Outbox {
         }
         let event = ClientEvent::sign(&self.scope, &self.identity, terms, entry.post.clone());
         if let Some(why) = ledger.and_then(|it| it.admits(&event).err()).filter(lasts) {
-            entry.doom = Some(Refused::Client(why));
+            // The world may yet admit another run's copy, which can also have a better certificate.
+            let may_be_out = matches!(entry.key, Key::Chosen(_)) && Some(head) < entry.alone_from;
+            match entry.valid_until {
+                None if may_be_out => entry.is_undelivered = false,
+                _ => entry.doom = Some(Refused::Client(why)),
+            }
             return Ok(());
         }
         entry.is_new |= entry.is_undelivered && self.alone_from <= Some(head);

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms};
+use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms, Void};
 use murmuration_chain::clients::ROOM;
+use murmuration_chain::recovery::OwnerCommand;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::rng::Rng;
 use murmuration_chain::types::*;
 use murmuration_client::{Config, Pass, Start};
 
-use crate::town::{Player, Town, identity, ore};
+use crate::town::{Player, Town, identity, ore, owner};
 
 fn visit(town: &mut Town, has_topics: bool) -> usize {
     let topics = Topics::new(ore()).ok().filter(|_| has_topics);
@@ -264,4 +265,46 @@ fn retry_at_a_later_visit(mut town: Town) {
     });
     assert_eq!(places[0].position, places[1].position);
     assert!(places[0] == places[1], "the retry has another place");
+}
+
+fn set_read_only(town: &mut Town, clients_read_only: bool) {
+    let peer = &mut town.houses[0].peer;
+    let revision = peer.settings().revision + 1;
+    let settings = Settings { revision, clients_read_only, ..peer.settings() };
+    let amendment = Amendment::sign(&town.world, &owner(), settings, Date(town.now.0 / 1000));
+    peer.enact(town.now, &OwnerCommand::Amend(amendment)).unwrap();
+    town.run(0.8);
+}
+
+#[test]
+fn a_retry_is_not_refused_while_another_tabs_copy_can_be_delivered() {
+    for age_s in [0.0, 10.0] {
+        let mut town = Town::of(1);
+        let [first, second] = [(); 2].map(|()| visit(&mut town, false));
+        town.run(age_s);
+        town.houses[0].censors = true;
+        publish(&mut town, first, "pay", true);
+        set_read_only(&mut town, true);
+        let retry = publish(&mut town, second, "pay", true);
+        town.run(0.2);
+        set_read_only(&mut town, false);
+        town.houses[0].censors = false;
+        town.run(10.0);
+        let answer = town.players[second].answers[&retry].map(|it| it.map(|it| it.position));
+        assert_eq!(answer, Some(Ok(copies_of(&town, "pay")[0])));
+    }
+}
+
+#[test]
+fn calls_in_a_read_only_world_are_refused_together_once_no_earlier_copy_can_count() {
+    let mut town = Town::of(1);
+    let player = visit(&mut town, false);
+    set_read_only(&mut town, true);
+    for (has_keys, seconds) in [(false, 0.1), (true, 8.0)] {
+        let calls = (0..100).map(|it| publish(&mut town, player, &it.to_string(), has_keys));
+        let calls = Vec::from_iter(calls);
+        town.run(seconds);
+        let refusal = Some(Err(Refused::Client(Void::ReadOnly)));
+        assert!(calls.iter().all(|it| town.players[player].answers[it] == refusal));
+    }
 }
