@@ -78,6 +78,8 @@ pub struct Client {
     unknown_since: Option<(Time, Round, Round)>,
     /// The objects that it has fetched since it was last live, and the latest old round that it has been sent.
     gains: (BTreeSet<Object>, Round),
+    /// Its start, if that names no place, until it is first live or the game has read anything.
+    open_start: Option<Start>,
     ended: Option<Ended>,
 }
 
@@ -118,6 +120,7 @@ impl Client {
             reached: Default::default(),
             unknown_since: None,
             gains: Default::default(),
+            open_start: Some(start).filter(|it| !matches!(it, Start::After(_))),
             ended: None,
             link,
         }
@@ -132,6 +135,7 @@ impl Client {
         self.ended.take_if(|it| {
             matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory | Ended::ChecksumNeeded(_))
         });
+        self.open_start = None;
         self.read_from(start);
         self.wake(now);
     }
@@ -242,6 +246,7 @@ impl Client {
     /// The next thing for the game, if there is one. Call it at any pace.
     pub fn read(&mut self, now: Time) -> Option<Reading> {
         let reading = self.hands.inbox.pop();
+        self.open_start.take_if(|_| reading.is_some());
         if let (None, None, Some((place, time))) = (&reading, self.ended, self.hands.inbox.cut) {
             self.restart(now, Start::After(place));
             // It has handed out that place itself.
@@ -523,7 +528,7 @@ impl Client {
         }
         let sent = needs.head.max(needs.unproved);
         if phase == Phase::Live {
-            self.gains = Default::default();
+            (self.gains, self.open_start) = Default::default();
         } else if own_claim.is_some_and(|it| sent + WINDOW < it) {
             self.gains.1 = self.gains.1.max(sent);
         }

@@ -86,10 +86,15 @@ impl Client {
     /// The cursor has had events or a time after this position that do not stand.
     pub(super) fn on_given_up(&mut self, stands: Position) {
         self.hands.outbox.go_back(stands);
-        match self.hands.inbox.cut {
+        match (self.open_start, self.hands.inbox.cut) {
+            // The game has had nothing at all.
+            (Some(start), _) => {
+                self.restart(self.now, start);
+                self.open_start = Some(start);
+            }
             // The game has not had those yet. Its own place is judged when it gets to the cut.
-            Some(_) => self.read_from(Start::Recent),
-            None => self.end(Ended::GivenUp(stands)),
+            (None, Some(_)) => self.read_from(Start::Recent),
+            (None, None) => self.end(Ended::GivenUp(stands)),
         }
     }
 

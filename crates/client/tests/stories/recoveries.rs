@@ -2,7 +2,7 @@ use murmuration_chain::types::*;
 use murmuration_client::wire::Reply;
 use murmuration_client::{Ended, Start};
 
-use crate::town::Town;
+use crate::town::{Player, Town};
 
 #[test]
 fn a_client_whose_events_all_stand_reads_on_through_a_recovery_as_does_one_with_an_old_link() {
@@ -49,4 +49,32 @@ fn a_client_whose_events_were_given_up_gets_no_more_even_if_the_gateway_hides_th
     town.run(10.0);
     assert!(misled.iter().all(|&it| town.players[it].items.is_empty()));
     assert_eq!(town.players[0].events(), town.houses[0].events);
+}
+
+#[test]
+fn a_client_that_has_handed_out_nothing_starts_again_if_a_recovery_falls_during_its_join() {
+    for start in [Start::Recent, Start::Snapshot(Position(0))] {
+        let mut town = Town::of(3);
+        town.chatter(1.0, 10);
+        town.run(2.0);
+        town.houses[0].is_down = true;
+        town.chatter(6.0, 2000);
+        town.time_per_kb = Some(std::time::Duration::from_millis(50));
+        let mut config = town.config(start);
+        config.link.gateways.splice(..0, town.link(1).gateways);
+        let player = town.join(config);
+        town.players[player].reads = false;
+        town.run_until(|it| it.players[player].client.status().place.position > Position(10));
+        assert_eq!(town.players[player].client.status().phase, Phase::CatchingUp);
+        town.noise = Some(Box::new(|_| Default::default()));
+        town.recover();
+        (town.noise, town.time_per_kb) = (None, None);
+        town.chatter(30.0, 10);
+        town.players[player].reads = true;
+        town.run(1.0);
+        let Player { ended, client, .. } = &town.players[player];
+        assert_eq!((*ended, client.status().phase), (None, Phase::Live));
+        let events = town.players[player].events();
+        assert!(!events.is_empty() && town.houses[0].events.ends_with(&events));
+    }
 }
