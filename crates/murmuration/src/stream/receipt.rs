@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::node::State;
-use crate::{Receipt, lock};
+use crate::stream::bookmark::checksum_of_prefix;
+use crate::{Bookmark, Receipt, lock};
 
 /// What became of the calls with one idempotency key.
 pub type KeyFate = murmuration_core::KeyFate<Receipt>;
@@ -23,7 +24,11 @@ impl State {
         let state = self.clone();
         self.runtime.spawn(async move {
             // The event was accepted, whatever the disk does now.
-            reply(Receipt { id, position, place: state.place_at(position).await.unwrap_or(place) });
+            let place = state.place_at(position).await.unwrap_or_else(|_| {
+                let checksum = lock(&state.peer).receipts_chain(position).map(checksum_of_prefix);
+                Bookmark { checksum, ..place }
+            });
+            reply(Receipt { id, position, place });
         });
     }
 
@@ -42,4 +47,28 @@ impl State {
             murmuration_core::KeyFate::Unknown => reply(KeyFate::Unknown),
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_receipt_has_its_checksum_although_the_log_has_closed() {
+    let (world, dir) = (crate::WorldFile::generate().0, tempfile::TempDir::new().unwrap());
+    let mut options = crate::Options::new(world, dir.path());
+    (options.listen, options.found) = ("127.0.0.1:0".parse().unwrap(), true);
+    (options.search_lan, options.no_port_mapping) = (false, true);
+    crate::runtime().unwrap().block_on(async {
+        let node = crate::Node::spawn(options.clone()).await.unwrap();
+        node.live().await.unwrap();
+        let first = node.publish_with_key("buy ore", b"trade 7").await.unwrap();
+        node.publish("sell ore").await.unwrap();
+        node.stop().await;
+        let node = crate::Node::spawn(options).await.unwrap();
+        node.live().await.unwrap();
+        node.stop().await;
+        assert_eq!(node.state.feed.borrow().checksum_at(first.position), None);
+        let (reply, answer) = crate::Pending::new(None);
+        let receipt = murmuration_core::Receipt { id: first.id, position: first.position };
+        node.state.place_receipt(receipt, |it| _ = reply.send(Some(it)));
+        assert_eq!(answer.await, Some(first));
+    });
 }
