@@ -13,7 +13,9 @@ The C library waits with a loop of its own, since `futures_executor` needs threa
 
 **The cost.** During a repair, `close` and `stop` wait for the disk.
 
-**Still open in Rust,** where `Node::stop` does not know of the session. A peer that is stopped during a repair starts again at the next update. Drop the session too.
+**In Rust,** `Node::stop` did not know of the session, so a peer that was stopped during a repair started again at the next update.
+A flag that the session checks would not do: the next run may have begun before the session has it, and `stop` would return while that run held the folder.
+So each run now knows its next one, in `crates/murmuration/src/next_run.rs`. `stop` and `leave` forbid it, wait for it to begin and stop it, or are passed on to it. Neither call blocks.
 
 **The tests.** "a peer stays stopped after…" in `bindings/node/test/peer.test.ts`, `LeaveDuringTheRepair` in `bindings/csharp/tests/Repairs.cs`, and the two with `during_its_repair` in `bindings/python/tests/test_peer.py`.
-The expected failure is `known_issue_a_peer_that_is_stopped_during_its_repair_stays_stopped` in `crates/game/tests/sessions/faults.rs`.
+Rust has `a_peer_that_is_stopped_during_its_repair_stays_stopped` and `a_stop_frees_the_folder_although_the_repair_has_begun_the_next_run` in `crates/game/tests/sessions/faults.rs`.

@@ -81,7 +81,7 @@ impl Restarts {
 /// Stops a peer whose events were given up, drops those from its folder, and starts it again.
 pub(crate) async fn repair(node: Node, restarts: Arc<Restarts>) -> Result<Found, GameError> {
     let options = node.options_after_repair();
-    node.stop().await;
+    node.stop_for_repair().await;
     let (reply, restarted) = oneshot::channel();
     let failed = |error| GameError::Restart(Arc::new(error));
     let restart = move || {
@@ -90,8 +90,10 @@ pub(crate) async fn repair(node: Node, restarts: Arc<Restarts>) -> Result<Found,
             _ = reply.send(Err(Stopped::Shutdown.into()));
             return;
         }
-        let started = murmuration::repair(&options.data_dir).and_then(|_| Node::start(options));
-        _ = reply.send(started.inspect(|it| *newest = Some(it.clone())).map_err(failed));
+        let start = || murmuration::repair(&options.data_dir).and_then(|_| Node::start(options));
+        let started =
+            node.run_again(start).map_or(Err(Stopped::Shutdown.into()), |it| it.map_err(failed));
+        _ = reply.send(started.inspect(|it| *newest = Some(it.clone())));
     };
     std::thread::Builder::new().spawn(restart).map_err(|it| failed(StartError::Thread(it)))?;
     restarted.await.map_err(|_| Stopped::Panicked)?.map(Found::Peer)

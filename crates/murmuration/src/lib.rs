@@ -41,6 +41,7 @@ pub mod lab;
 mod log;
 mod migrate;
 mod net;
+mod next_run;
 mod node;
 mod options;
 mod pending;

@@ -127,13 +127,27 @@ fn overruled(world: &World) -> (Player, Player) {
 }
 
 #[test]
-#[should_panic(expected = "it was started again")]
-fn known_issue_a_peer_that_is_stopped_during_its_repair_stays_stopped() {
+fn a_peer_that_is_stopped_during_its_repair_stays_stopped() {
     let world = World::new();
     let (mut ann, mut bob) = overruled(&world);
     bob.node().stop().wait();
     until!(ann, bob => bob.error.is_some() || bob.game.is_ready());
     assert!(bob.error.is_some(), "it was started again");
+}
+
+#[test]
+fn a_stop_frees_the_folder_although_the_repair_has_begun_the_next_run() {
+    for pause_ms in [0, 1000] {
+        let world = World::new();
+        let (mut ann, mut bob) = overruled(&world);
+        let first_run = bob.node().clone();
+        until!(ann, bob => first_run.status().phase == murmuration::Phase::Stopped);
+        bob.update();
+        std::thread::sleep(std::time::Duration::from_millis(pause_ms));
+        bob.node().stop().wait();
+        murmuration::repair(&first_run.options().data_dir).unwrap();
+        until!(ann, bob => bob.error.is_some());
+    }
 }
 
 #[test]
