@@ -1,8 +1,8 @@
 # A retry was refused while another tab's copy was out
 
-**Found by** an independent model that checked a record of calls against the promises, by reading. It was then shown with simulated members and clients.
+**Found by** an independent model that checked a record of calls against the promises, by reading. It was then shown with two tabs of Chromium and a real daemon, and gave both tabs one receipt after the fix.
 
-**How it showed.** One tab published with a key, and its gateway dropped the event. The owner made clients read-only. A second tab's retry was refused at once.
+**How it showed.** One tab published with a key, and its uplink stalled. The owner made clients read-only. A second tab's retry was refused at once.
 The owner lifted the setting, and the first tab's copy was delivered.
 
 **The cause.** A client of the whole stream refused as soon as its ledger would not admit its own copy. But a copy counts for 64 rounds, and a setting or a ban can end sooner. The other copy may also have a better certificate.
