@@ -37,7 +37,9 @@ fn end(
         NextRun::Allowed | NextRun::Forbidden => *next_run = NextRun::Forbidden,
     }
     drop(next_run);
-    _ = orders.upgrade().map(|it| it.send(order));
+    if let Some(orders) = orders.upgrade() {
+        _ = orders.send(order);
+    }
     state.say_when_stopped(farewell);
 }
 
