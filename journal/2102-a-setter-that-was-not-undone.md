@@ -21,3 +21,5 @@ The tests are `test_object_setattr_is_undone_wherever_the_game_is_installed` and
 **Still open** for a computed name of a new field, and for a call in another installed package or in a module that only a function imports: `test_known_issue_object_setattr_that_no_search_finds_is_undone`. No descriptor can wait under a name that is unknown, so only a walk of every record after each rule could see that.
 
 **Under `python -m`,** an independent model that tested this found that an installed game still differed from its source, since its module is named `__main__`. The package now comes from `__package__`, in the same test.
+
+**Cost, and a cure that was taken out.** With 200 modules and 16 million numbers, `gc.get_referrers` makes opening a session take 1.6 s. `gc.get_objects` took 0.1 s, but an independent model that tested it found that its list holds other threads' half-built tuples. Those threads then failed with `SystemError`, which once split a game.

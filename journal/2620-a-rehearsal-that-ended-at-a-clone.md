@@ -18,3 +18,5 @@ These are single runs of a migration that changes each object, in processor time
 **Still open.** The rehearsal ends early at anything that refuses a proxy, as when the game kept its own reference to `structuredClone`. The expected failure is "a constant that a migration stores after a clone by another name…".
 
 **The tests.** "a constant that a migration stores and then changes…" and "…stores after 50,000 objects…" in `bindings/node/test/state.test.ts`.
+
+The objects in a cloned `Map` or `Set` have no proxies either, as an independent model that tested migrations found on real peers. The expected failure is "…in an object of a cloned Map…".

@@ -23,3 +23,5 @@
 The survivor had told it of that recovery, but only a roll call made a peer a stranger that is asked. A true recovery now does too, and the finder's script kept 11 of 11 in three runs of three.
 Those calls grow rare as the recovery ages, so a folder that has only just started may still miss them.
 The test is `so_is_a_stranger_that_tells_of_a_recovery`. Its first form passed without the fix, since it hid only two kinds of the survivor's messages.
+
+That has a cost. To take a recovery back, the owner must name each player who joined the smaller part, and each refusal names only one. Five such players took six attempts and 51 s on real daemons.

@@ -13,3 +13,5 @@
 **Test.** "a tab takes in the moves that its own write has replaced unseen", in [`visits.test.js`](../bindings/browser/test/visits.test.js), sends that event by hand. The real race was run twice with the fix, and lost nothing.
 
 **What is left,** from reading. The busy tab must outlive its task by that long. The move that it adopts comes after its own.
+
+**Still open.** With two busy tabs, the second one's write follows the text that had the move, which is then passed over. An independent model that tested it lost the move in three real runs of three. The test above asserts that such a text is passed over.

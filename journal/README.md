@@ -672,6 +672,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [3080](3080-a-crash-brought-a-deleted-key-back.md) A browser's crash brought a deleted key back, and destroyed the new one
 - [3085](3085-a-busy-tab-erased-a-move.md) A busy tab erased the stored move of another
 - [3086](3086-a-page-waited-at-a-gateway-that-held.md) A page waited at a gateway that was cut off, although another was back
+- [3100](3100-a-refusal-while-another-tabs-copy-was-out.md) A retry was refused while another tab's copy was out
+- [3102](3102-a-join-that-was-given-up.md) A join ended with `given_up`, although nothing was read
 
 ### Recoveries and stored data
 
@@ -784,3 +786,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2526](2526-roots-of-another-founding.md) `roots` took a ticket of another founding
 - [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
+- [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum

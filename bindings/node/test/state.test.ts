@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
+import { types } from "node:util";
 
 import { Copy, isTaken, patched, playing, told } from "./copies.js";
 
@@ -209,17 +210,25 @@ test("a migration searches a long array, and drains it from its start, in little
   execFileSync("node", ["--input-type=module", "--eval", program], { timeout: 120_000 });
 });
 
-test("known_issue: a migration that searches with a callback takes at most five times as long as on plain data", () => {
-  const [search, l] = ["for (const id of old.l) old.l.find((it) => it === id)", Array.from({ length: 6000 }, (_, at) => at)];
-  const cost = (work: () => unknown) => {
-    const before = process.cpuUsage();
-    work();
-    return process.cpuUsage(before).user;
-  };
-  const game = patched(playing(""), search);
-  game.order("load", 0, 1, { d: {}, l });
-  const [rehearsed, plain] = [cost(() => assert.equal(game.run("migrate", null), "")), cost(() => new Function("old", search)({ l }))];
-  assert.throws(() => assert.ok(rehearsed <= 5 * plain), assert.AssertionError);
+test("known_issue: a migration that searches with a callback takes no trap for each item", () => {
+  const trapped: boolean[] = [];
+  Reflect.set(globalThis, "noteSearch", (array: object) => trapped.push(types.isProxy(array)));
+  const game = patched(playing(""), "old.l.find((it, at, array) => noteSearch(array))");
+  game.order("load", 0, 1, { d: {}, l: [1] });
+  assert.equal(game.run("migrate", null), "");
+  assert.throws(() => assert.deepEqual(trapped, [false, false]), assert.AssertionError);
+  assert.deepEqual(trapped, [true, false]);
+});
+
+test("known_issue: a constant that a migration stores in an object of a cloned Map is as it was for the next one", () => {
+  const migration = 'const d = structuredClone(new Map([[1, old.d]])).get(1); d.x = START; d.x.gold++; this.gold = d.x.gold';
+  const game = new Copy(`const START = { gold: 1 }; ${patched(playing(""), migration).source}`);
+  const saved = ["predicted", "final"].map(() => {
+    game.order("load", 0, 1, null);
+    assert.equal(game.run("migrate", null), "");
+    return game.save();
+  });
+  assert.throws(() => assert.equal(saved[0], saved[1]), assert.AssertionError);
 });
 
 test("a game may have a getter with the name of a hook", () => {

@@ -81,9 +81,8 @@ def watch_if_bypassed(game: type) -> None:
     bypasses = _BYPASSES | {name for name, it in members if id(it) in methods}
     codes = [code for _, it in members for part in _entries(it) for code in _codes(part)]
     # A function holds its module's variables, wherever it is kept. This misses those of `gc.freeze`.
-    homes = {id(vars(it)) for it in modules.values()}
-    users = [it for it in gc.get_objects() if type(it) is FunctionType]
-    codes += [code for it in users if id(it.__globals__) in homes for code in _codes(it)]
+    users = gc.get_referrers(*map(vars, modules.values()))
+    codes += [code for it in users if type(it) is FunctionType for code in _codes(it)]
     found = [it for it in codes if bypasses & {*it.co_names} and not _is_harmless(it, bypasses)]
     # A field that no record has yet is named by a string in that code.
     names = {it for code in found for it in code.co_consts if type(it) is str and it.isidentifier()}
