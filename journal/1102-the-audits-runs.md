@@ -513,3 +513,49 @@ Twelve runs, up to `59b36e7`, found four broken promises. `git log -p audit/find
 | A busy lone founder let nobody in | `248a0a3` |
 | Honest publishers were muted for five minutes after an overload | `c661bad`, `d1bbe6d` |
 | In an overload a live peer answered 504, where 200 or 429 is promised | `55daedb` |
+
+## The ordeal's runs from `8d3d7b30` to `5f0d1494`
+
+A model that had written none of the vote ran `python3 audit/ordeal TRIAL… --seed K` on 3 to 5 cores of a busy machine of 32. Its two runs cover 52 of the 74 trials, on builds from just before `8d3d7b30`.
+Both builds have the votes of several rounds, and only the later has log format 9. Of those trials only `drawn_hubs` has a council that is large enough to cast such votes.
+The model that wrote the vote then ran ten trials at `f59754b`, on 26 cores: `skyreach`, `far_skyreach`, `stragglers`, `drawn_hubs`, `starved`, `rush`, `lying_game` and the three that broke below.
+The trials `gateways`, `visitors` and `visitors_overruled` broke no promise at `5d59fc16`, with seed 18801. In an earlier run of `gateways`, with seed 1, a client read nothing for at most 0.6 s when its gateway died or lied, and 1.6 s when it stalled. The busiest gateway sent 1,694 of its 2,000 kbit/s.
+
+A model that had written neither the rule of trust nor the channel ran 28 trials at `fafbc721`, mostly of joining and recoveries, up to three to a core. It ran the two trials of clients at `1ea21138`, and those with ten others at `c304a885`, while the machine had about four times more work than cores.
+A model that had written none of the code ran `lost_writes`, `lost_recovery` and `visitors_overruled` at `4041f1f0`, each on a core of its own, of which other tenants took a third.
+It ran the first two, `old_heirs` and `old_founder_late` at `fc16d116`, on a development build and beside the other checks.
+Another ran 31 trials at `abebf661`, two at a time on one core. `lying_game` was void, since its liar stored no snapshot.
+A model that had written none of the vote ran the latest trials on two to four cores of a busy machine, at `5f0d1494`, `51de715b` and a development build of `ad24e1c8`. Two of clients were run again, since their program had not been built.
+
+| Commit | Seed | Trials kept | Calls | Events | Deliveries | Faults | Planted faults caught |
+|---|---|---|---|---|---|---|---|
+| `5f0d1494` | 12307 | 28 of 29 | | 97,231 | | 495 | All 45 that fit the records of two trials. The rest were not run to the end |
+| `51de715b` | 12306 | 11 of 11 | 41,016 | 19,144 | 270,516 | 67 | All 51 that fit a record |
+| `ad24e1c8` | 12305 | 4 of 5 | 41,621 | 13,391 | 227,343 | 74 | All 44 that fit a record |
+| `ad24e1c8` | 12304 | `two_faced` and `lying_game`, of those two | 10,744 | 6,690 | 207,698 | 9 | All 37 that fit a record |
+| `abebf661` | 12304 | 28 of 31 | | 60,692 | | 478 | All that fit the records of 18 trials. The rest were not tried |
+| `fc16d116` | 12203 | 4 of 4 | 17,967 | 7,321 | 93,871 | 59 | All 44 that fit a record |
+| `4041f1f0` | 12203 | 3 of 3 | 16,067 | 6,458 | 75,426 | 61 | All 50 that fit a record |
+| `c304a885` | 12202 | 8 of 12 | | 35,281 | | 261 | Not run to the end |
+| `1ea21138`, clients | 12201 | 2 of 2, but for P37, which now concerns members only | 8,080 | 5,650 | 87,674 | 38 | 47 of 48. The other was badly placed, and is mended |
+| `fafbc721` | 12201 | 24 of 28 | 157,091 | 59,596 | 907,576 | 340 | All that fit a record |
+| `f59754b` | 11203 | 7 of 10 | | | | | Not run to the end |
+| Just before `8d3d7b30` | 11202 | 33 of 35 | 249,758 | 104,118 | 1,739,936 | 426 | All that fit a record, but one that was too mild and is mended |
+| An earlier draft of that | 11201 | 25 of 26 | 220,684 | 103,028 | 1,334,931 | 289 | All 55 that fit a record |
+| `9709835`, the last whole run | 31337 | 67 of 74 | | | | | 75 of 75 |
+
+| [Promise](../audit/ordeal/PROMISES.md) | Trial | Last seen with seed | What happened | Journal |
+|---|---|---|---|---|
+| P16 | `lost_writes` | 12202. It was kept with 12203 | Three seats of five rebooted, and 57 calls took up to 6.4 s | Not traced |
+| P16 | `visitors_overruled`, `lost_recovery` | 12202. Both were kept with 12203 | 23 and 10 calls at members took up to 9.4 s. The check itself was held up meanwhile, so a lack of processor time is the likely cause | Not traced |
+| P16 | `two_faced` | 12304 | 71 calls were slow, and one took 12.3 s. The trial had half of a core, where it asks for two. With two it was kept, on that seed and on 12307 | Probably [392](392-calls-that-hang.md) |
+| P29 | `power_cuts` | 12307 | Four rebooted seats of five waited for the fifth | [361](361-two-old-disks-outvote-a-seat-that-remembers.md) |
+| P20 | `moved_bare` | 11204 | After a start with `--trust-folder`, readers with no checksum got `checksum_needed` | [802](802-a-snapshot-with-no-checksum.md) |
+| P33 | `cut_leaver` | 12201 | Leavers whose line died exited with 1 | [337](337-leaving-without-a-word.md) |
+| P33 | `friends` | 12201 | Two of four were told to leave while the world held. After more faults, both gave up at 20 s and exited with 1 | [337](337-leaving-without-a-word.md) |
+| P16 | `dead_contacts` | 12305 | Eight calls took over 40 rounds. With 12201, 24 did so after all four voters had rebooted | [370](370-the-fuzzer-was-easier-than-it-said.md), [1000](1000-stalls-that-the-checks-had-not-traced.md) |
+| P16 | `starved` | 9707. It was kept with 11203 | Peers were short of processor time, and answers took up to 8.3 s | [392](392-calls-that-hang.md) |
+| P29 | `seated_contacts` | 12202. It was kept with 12201 | Players that had quit held as `lasting_contacts_silent` | [992](992-players-that-quit-and-cannot-come-back.md) |
+| P30 | `last_contact` | 12201 | So did two members with no seat | [861](861-members-that-asked-no-witness.md) |
+
+The runs with seeds 11201 and 11202 used a check of P20 that excused a reader with no checksum after a trusted start. The check excuses that no longer, so `moved_bare` breaks P20.

@@ -18,7 +18,7 @@ A founder asks all the addresses of its lasting contacts whether the world alrea
 Now every address that a contact has had must refuse. The first cure passed its test and not the finder's script, since a late refusal was put down to the address whose turn it then was. The transport now says which has refused. The test is `a_newcomer_waits_for_its_contacts_silent_address…` in [`nodes.rs`](../crates/murmuration/tests/nodes.rs).
 
 **Still open.** An address that has had no turn yet does not count. So if another peer has a name's first address, its refusals can end the newcomer before the second is tried, as at 427adc4f.
-That is the fault of `known_issue_forged_refusals_stop_a_newcomer…`, with an honest refuser.
+That is the fault of `known_issue_forged_refusals_stop_a_newcomer…`, with an honest refuser. Since the address whose turn it is counts too, the finder's script has got in four times of four, so what is left is a race, from reading.
 
 **Cost.** Each dead address delays a join by 3 s. A newcomer with another world's file waits, and is not told so, if one of its contact's addresses is dead.
 

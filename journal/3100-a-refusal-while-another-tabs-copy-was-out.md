@@ -13,6 +13,8 @@ The owner lifted the setting, and the first tab's copy was delivered.
 
 **The cost.** That refusal takes 6.4 s with rounds of 100 ms, as it already did for a client of topics.
 
+With rounds of about 500 ms or more, 64 of them outlast a call's 30 s, and each retry waits afresh. An independent model that tested the fix saw a page never learn `read_only` at 1,000 ms. `known_issue_a_call_with_a_key_is_refused…` shows that.
+
 **The limit.** A tab whose own call is still open can sign again later. That call then gets the receipt, and no other tab can know of it beforehand.
 
 **The tests** are `a_retry_is_not_refused_while_another_tabs_copy_can_be_delivered` and `calls_in_a_read_only_world_are_refused_together_once_no_earlier_copy_can_count`, in `crates/client/tests/stories/retries.rs`.

@@ -8,3 +8,5 @@
 After that it ends as before, since a live client gives receipts even to a game that never reads.
 
 **The test** is `a_client_that_has_handed_out_nothing_starts_again_if_a_recovery_falls_during_its_join`, in `crates/client/tests/stories/recoveries.rs`.
+
+**A lead, not traced.** On full cores, an independent model that tested this saw a client of the whole stream take 45 to 73 s to be live again after recoveries, in five runs of six, with and without the fix. A gateway had told it that it had sent too much.

@@ -308,3 +308,20 @@ fn calls_in_a_read_only_world_are_refused_together_once_no_earlier_copy_can_coun
         assert!(calls.iter().all(|it| town.players[player].answers[it] == refusal));
     }
 }
+
+#[test]
+#[should_panic(expected = "it ends as unknown")]
+fn known_issue_a_call_with_a_key_is_refused_in_a_read_only_world_of_slow_rounds() {
+    let mut town = Town::of(0);
+    town.world.round_ms = 1000;
+    town.add_member();
+    town.run(150.0);
+    let player = visit(&mut town, false);
+    set_read_only(&mut town, true);
+    town.run(20.0);
+    let [plain, keyed] = [false, true].map(|has_key| publish(&mut town, player, "pay", has_key));
+    town.run(100.0);
+    let answers = &town.players[player].answers;
+    assert_eq!(answers[&plain], Some(Err(Refused::Client(Void::ReadOnly))));
+    assert!(answers[&keyed].is_some(), "it ends as unknown");
+}
