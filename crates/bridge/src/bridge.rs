@@ -228,7 +228,7 @@ fn status(node: &Node) -> Outcome {
         "position": place.position,
         "place": Place(place),
         "time_ms": node.time().as_millis() as u64,
-        "rules": node.world().rules,
+        "rules": node.world().rules_name(),
         "history": status.history.0,
         "stands_through": status.stands_through,
         "checkpoint": status.checkpoint.map(|id| id.to_string()),

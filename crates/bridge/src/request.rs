@@ -6,8 +6,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, Topic, WorldFile, WorldSettings,
-    parse_voters,
+    Bytes, Cause, ErrorCode, HistoryId, ModuleSource, NewRoots, Options, PeerId, Phase, Topic,
+    WorldFile, WorldSettings, parse_voters,
 };
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -127,7 +127,8 @@ pub(crate) struct Start {
 }
 
 impl Start {
-    pub fn options(self) -> Result<Options, Problem> {
+    pub fn options(mut self) -> Result<Options, Problem> {
+        let game = self.host.as_mut().map(take_game).transpose()?.flatten();
         let options = match (self.world, self.ticket, self.host) {
             (Some(world), None, None) => {
                 Ok(Options::new(WorldFile::load(&world).map_err(Problem::of)?, self.data_dir))
@@ -143,7 +144,7 @@ impl Start {
             _ => return Err(bad_request("give only one of `world`, `ticket` and `host`")),
         };
         let mut options = options.map_err(Problem::of)?;
-        options.rules = self.rules;
+        (options.rules, options.game) = (self.rules, game.map(Into::into));
         options.found |= self.found;
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         for contact in &self.join {
@@ -171,9 +172,21 @@ impl Start {
 }
 
 /// Writes a new world's file.
-pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
-    let settings = world_settings(settings, None)?;
-    WorldFile::create(path, |world| settings.apply(world)).map(drop).map_err(Problem::of)
+pub(crate) fn create_world(path: &Path, mut settings: Map<String, Value>) -> Result<(), Problem> {
+    let (game, settings) = (take_game(&mut settings)?, world_settings(settings, None)?);
+    let created = match game {
+        Some(module) => WorldFile::create_for_game(path, &module, |world| settings.apply(world)),
+        None => WorldFile::create(path, |world| settings.apply(world)),
+    };
+    created.map(drop).map_err(Problem::of)
+}
+
+/// Reads the module that a world's settings name, if they name one.
+fn take_game(settings: &mut Map<String, Value>) -> Result<Option<Bytes>, Problem> {
+    let path =
+        serde_json::from_value::<Option<PathBuf>>(settings.remove("game").unwrap_or_default());
+    let path = path.map_err(|_| bad_request("`game` is the path of a module's file"))?;
+    path.map(|it| ModuleSource::File(it).read().map_err(Problem::of)).transpose()
 }
 
 fn world_settings(

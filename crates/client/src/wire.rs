@@ -156,6 +156,8 @@ pub enum Object {
     Snapshot(Offer, u16),
     /// The tip of the topics at the checkpoint after this round.
     Tip(Round),
+    /// A part of the blob with this hash, such as a module of rules.
+    Blob(Hash, u16),
 }
 
 /// Why a gateway will not serve a client.

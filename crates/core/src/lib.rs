@@ -184,6 +184,7 @@ pub use store::rewind::rewind;
 pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
+pub use types::pieces;
 pub use types::{
     AccountProof, Amendment, Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity,

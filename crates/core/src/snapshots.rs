@@ -1,7 +1,5 @@
 //! The game's snapshots: a member's reports of their hashes, noticing a desync, and fetching a sealed one.
 
-use bytes::Bytes;
-
 use crate::chain::block::Block;
 use crate::chain::change::Change;
 use crate::chain::ledger::Ledger;
@@ -187,14 +185,14 @@ impl Snapshots {
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         if let Some(search) = &mut self.search {
-            search.fetcher.on_message(net, from, message);
+            search.transfer.fetcher.on_message(net, from, message);
         }
     }
 
     /// How many bytes of the snapshot that it is fetching have come, and how many there are.
     pub fn progress(&self) -> Option<(usize, usize)> {
         let partial = self.partial.as_ref()?;
-        Some((partial.pieces().map(Bytes::len).sum(), partial.id.bytes as usize))
+        Some((partial.pieces.pieces().map(<[u8]>::len).sum(), partial.id.bytes as usize))
     }
 
     pub fn advance_search(

@@ -372,7 +372,7 @@ impl Status {
             position: place.position.0,
             place: c_text(&place.to_string()),
             time_ms: node.time().as_millis() as u64,
-            rules: c_text(&node.world().rules),
+            rules: c_text(node.world().rules_name()),
             id: status.contact.id.0,
             contact: c_text(&status.contact.to_string()),
             checkpoint: c_text(&status.checkpoint.map(|id| id.to_string()).unwrap_or_default()),

@@ -182,6 +182,7 @@ impl Coded for StartError {
             | Self::OtherSettings(_)
             | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
             Self::OtherRules { .. } => ErrorCode::OtherRules,
+            Self::Module(error) => error.code(),
             Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
                 ErrorCode::NowhereToStart
             }
@@ -197,6 +198,18 @@ impl Coded for StartError {
             Self::BadPublicName(_) => ErrorCode::BadRequest,
             Self::Network(..) => ErrorCode::AddressUnavailable,
             Self::Thread(_) => ErrorCode::NoThreads,
+        }
+    }
+}
+
+impl Coded for crate::ModuleError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::NotWebAssembly => ErrorCode::InvalidFile,
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NotTheWorlds | Self::NeededToFound => ErrorCode::OtherRules,
+            Self::File(error) => error.code(),
+            Self::Stopped(stopped) => stopped.code(),
         }
     }
 }

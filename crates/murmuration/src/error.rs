@@ -159,6 +159,9 @@ pub enum StartError {
         /// The game's.
         game: String,
     },
+    /// Its [game](crate::Options::game) is unusable, or is not the world's.
+    #[error(transparent)]
+    Module(#[from] crate::ModuleError),
     /// There is no log, no contact, and no order to found the world.
     #[error(
         "a new peer needs a way in; give it a ticket or a contact to join through, or have it found the world"

@@ -16,6 +16,9 @@ pub struct Options {
     /// The rules that this game plays by. If the world [names](crate::World::rules) others, the peer does
     /// not start. Leave it out for a peer with no game, or a game that can play by several.
     pub rules: Option<String>,
+    /// The module of rules for a world that this start founds. The world names it by its hash, and other peers fetch it.
+    /// On any other start it may be left out, and must be a module that the world has had.
+    pub game: Option<crate::ModuleSource>,
     /// Where the peer keeps its key and its log. It is created if missing.
     pub data_dir: PathBuf,
     /// The owner's certificate for this peer's key, in a world that requires one. Without this, the
@@ -98,6 +101,7 @@ impl Options {
         Self {
             world,
             rules: None,
+            game: None,
             data_dir: data_dir.into(),
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             certificate: None,

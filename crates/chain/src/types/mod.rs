@@ -10,6 +10,7 @@ mod event;
 mod identity;
 mod key;
 mod mark;
+pub mod pieces;
 mod post;
 pub mod rng;
 mod roll;

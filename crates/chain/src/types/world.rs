@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
 use crate::types::key::PeerId;
 
 /// A busy peer ticks this many times a round, but not more than once a millisecond.
 const TICKS_PER_ROUND: u32 = 16;
+
+/// In the name of a world's rules, this stands before the hash of its module.
+const MODULE_MARK: &str = "#wasm:";
 
 /// The public settings with which a world is founded. They name it, and every signature is bound to them.
 /// The owner can later change [some](crate::types::Settings).
@@ -25,7 +29,7 @@ pub struct World {
     /// Whether each player needs a [`Certificate`](crate::types::Certificate) as well as the invite.
     #[serde(default)]
     pub certified: bool,
-    /// Names the game and the version of its rules. The protocol never reads it.
+    /// Names the game and the version of its rules, and ends with its [module](Self::module) if it has one.
     #[serde(default)]
     pub rules: String,
     /// Whether joins and leaves take positions in the stream, as events do.
@@ -112,6 +116,28 @@ impl World {
             voters: Vec::new(),
             council: CouncilSettings::default(),
         }
+    }
+
+    /// The hash of the module of rules with which it was founded, if any.
+    pub fn module(&self) -> Option<[u8; 32]> {
+        self.split_rules().1
+    }
+
+    /// Has a world that is yet to be founded name a module. That changes its identity.
+    pub fn set_module(&mut self, hash: [u8; 32]) {
+        self.rules = [self.rules_name(), MODULE_MARK, &BASE64URL_NOPAD.encode(&hash)].concat();
+    }
+
+    /// The name of its [rules](Self::rules), without the module's hash.
+    pub fn rules_name(&self) -> &str {
+        self.split_rules().0
+    }
+
+    fn split_rules(&self) -> (&str, Option<[u8; 32]>) {
+        let split = self.rules.rsplit_once(MODULE_MARK).and_then(|(name, hash)| {
+            Some((name, Some(BASE64URL_NOPAD.decode(hash.as_bytes()).ok()?.try_into().ok()?)))
+        });
+        split.unwrap_or((&self.rules, None))
     }
 
     /// The length of a round.

@@ -80,7 +80,7 @@ impl Api {
             rounds_behind: status.rounds_behind,
             round_ms: self.node.world().round_ms,
             time_ms: self.node.time().as_millis() as u64,
-            rules: self.node.world().rules.clone(),
+            rules: self.node.world().rules_name().into(),
             clock_error_us: status.clock_error_us,
             uplink_bytes_per_s: status.uplink_bytes_per_s,
             links: links.collect(),

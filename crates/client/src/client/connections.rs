@@ -370,19 +370,25 @@ impl Connections {
                 requests.push((it.id, Request::Ack(bytes)));
             }
         }
-        if let Some(server) = self.serving.and_then(|id| self.get(id)) {
-            for object in needs.objects {
-                if server.asked.len() < MAX_FETCHES && !server.asked.contains(&object) {
-                    server.asked.push(object);
-                    requests.push((server.id, Request::Fetch(object)));
-                }
-            }
-            if let Some(follow) = needs.follow
-                && server.follows.replace(needs.course) != Some(needs.course)
+        requests.iter().for_each(|(id, request)| self.send(*id, request));
+        let Some(id) = self.serving else { return };
+        self.fetch(id, needs.objects);
+        if let Some(follow) = needs.follow
+            && self.get(id).is_some_and(|it| it.follows.replace(needs.course) != Some(needs.course))
+        {
+            self.send(id, &follow);
+        }
+    }
+
+    /// Asks a gateway for those objects that it has not been asked for yet, as far as it has room.
+    pub fn fetch(&mut self, id: ConnectionId, objects: impl IntoIterator<Item = Object>) {
+        for object in objects {
+            let has_room = |it: &&mut Connection| it.asked.len() < MAX_FETCHES;
+            if let Some(it) = self.get(id).filter(has_room).filter(|it| !it.asked.contains(&object))
             {
-                requests.push((server.id, follow));
+                it.asked.push(object);
+                self.send(id, &Request::Fetch(object));
             }
         }
-        requests.iter().for_each(|(id, request)| self.send(*id, request));
     }
 }

@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::types::codec::{prefix, unpack};
-use murmuration_chain::types::snapshot::PIECE_BYTES;
+use murmuration_chain::types::pieces::Pieces;
+use murmuration_chain::types::snapshot::{MAX_SNAPSHOT_BYTES, PIECE_BYTES};
 use murmuration_chain::types::{CheckpointId, Founding, Hash, LedgerVersion, Malformed, Round};
 
 use super::reader::Trouble;
@@ -22,33 +23,21 @@ pub(super) enum Fetched {
     Nothing(Result<(), Fault>),
 }
 
-pub(super) struct Download {
-    /// Each part's hash, and the part once it has come. The outline is first, and brings the rest.
-    parts: Vec<(Hash, Option<Bytes>)>,
-}
+pub(super) struct Download(Pieces);
 
 impl Download {
     pub fn new(hash: Hash) -> Self {
-        Self { parts: vec![(hash, None)] }
+        Self(Pieces::outlined(hash, MAX_SNAPSHOT_BYTES / PIECE_BYTES))
     }
 
     pub fn missing(&self) -> impl Iterator<Item = u16> {
-        (0..=u16::MAX).zip(&self.parts).filter(|(_, it)| it.1.is_none()).map(|(part, _)| part)
+        self.0.missing()
     }
 
     /// Returns whether the part is new.
     pub fn take(&mut self, part: u16, bytes: Bytes) -> Result<bool, Malformed> {
-        let Some((hash, place @ None)) = self.parts.get_mut(usize::from(part)) else {
-            return Ok(false);
-        };
-        if blake3::hash(&bytes) != *hash {
-            return Err(Malformed);
-        }
-        *place = Some(bytes.clone());
-        if part == 0 {
-            self.parts.extend(bytes.as_chunks().0.iter().map(|&hash| (hash, None)));
-        }
-        Ok(true)
+        let is_new = self.missing().any(|it| it == part);
+        (!is_new || self.0.take(part, bytes)).then_some(is_new).ok_or(Malformed)
     }
 
     /// Takes the answer for a part of a checkpoint.
@@ -61,8 +50,9 @@ impl Download {
         if let (Round(0), 0, Some(outline)) = (id.round, part, &bytes)
             && let hash = Hash::from(blake3::hash(outline))
             && Founding(prefix(&hash)) == Founding(prefix(&id.hash))
+            && self.0.part(0).is_none()
         {
-            self.parts[0].0 = hash;
+            *self = Self::new(hash);
         }
         let is_new = match bytes.map(|it| self.take(part, it)) {
             Some(Ok(is_new)) => is_new,
@@ -82,7 +72,7 @@ impl Download {
         let (mut bytes, mut missing) = (Vec::new(), Vec::new());
         for piece in range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) {
             let start = piece * PIECE_BYTES;
-            match self.parts.get(piece + 1).and_then(|it| it.1.as_ref()) {
+            match u16::try_from(piece + 1).ok().and_then(|it| self.0.part(it)) {
                 Some(it) => bytes.extend(
                     it.iter().take(range.end - start).skip(range.start.saturating_sub(start)),
                 ),
@@ -93,7 +83,6 @@ impl Download {
     }
 
     pub fn whole(&self) -> Option<Bytes> {
-        let parts: Option<Vec<&[u8]>> = self.parts.iter().map(|it| it.1.as_deref()).collect();
-        Some(parts?[1..].concat().into())
+        self.0.whole()
     }
 }

@@ -8,6 +8,7 @@ mod follower;
 mod inbox;
 mod interface;
 mod keys;
+mod module;
 mod outbox;
 mod reader;
 mod runs;
@@ -20,6 +21,7 @@ mod whole;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use murmuration_chain::client_event::scope;
 use murmuration_chain::descent::Pin;
 use murmuration_chain::memo::Shared;
@@ -37,6 +39,7 @@ use self::directory::Directory;
 pub use self::directory::Fault;
 use self::inbox::Inbox;
 pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
+use self::module::ModuleFetch;
 use self::outbox::Outbox;
 use self::reader::{Hands, Reader, Trouble};
 pub use self::sections::SealedSections;
@@ -80,6 +83,7 @@ pub struct Client {
     gains: (BTreeSet<Object>, Round),
     /// Its start, if that names no place, until it is first live or the game has read anything.
     open_start: Option<Start>,
+    module: Option<ModuleFetch>,
     ended: Option<Ended>,
 }
 
@@ -121,6 +125,7 @@ impl Client {
             unknown_since: None,
             gains: Default::default(),
             open_start: Some(start).filter(|it| !matches!(it, Start::After(_))),
+            module: None,
             ended: None,
             link,
         }
@@ -236,6 +241,7 @@ impl Client {
         if !has_moved {
             self.connections.ask(now, needs);
         }
+        self.module.iter_mut().for_each(|it| it.work(now, &mut self.connections));
     }
 
     /// The next thing for the driver to do.
@@ -301,6 +307,16 @@ impl Client {
     /// look out for one, and a later call gives it. Such fetches take about 10 kbit/s at the most, on average.
     pub fn sealed_sections(&mut self, after: Position) -> Option<SealedSections> {
         self.reader.sealed_sections(after)
+    }
+
+    /// The module of rules with this hash. The first call begins to fetch it, in place of any other, and a later
+    /// call gives it. The client tries its gateways, and then others, until one has it.
+    pub fn fetch_module(&mut self, now: Time, hash: [u8; 32]) -> Option<Bytes> {
+        if self.module.as_ref().is_none_or(|it| it.hash != hash) {
+            self.wake(now);
+            self.module = Some(ModuleFetch::new(now, hash));
+        }
+        self.module.as_ref()?.whole()
     }
 
     /// A number that rises whenever a client that is not live gets nearer to that. To start over does not count.
@@ -452,6 +468,12 @@ impl Client {
                 self.reader.take(&mut self.hands, id, reply)?;
             }
             Reply::Object(object, _) if !connection.asked.contains(object) => {}
+            &mut Reply::Object(object @ Object::Blob(hash, part), ref mut bytes) => {
+                connection.asked.retain(|&it| it != object);
+                if let Some(module) = self.module.as_mut().filter(|it| it.hash == hash) {
+                    module.take((self.now, id), part, bytes.take())?;
+                }
+            }
             &mut Reply::Object(object, ref bytes) => {
                 connection.asked.retain(|&it| it != object);
                 let is_part = matches!(object, Object::Checkpoint(..) | Object::Snapshot(..));

@@ -7,7 +7,7 @@ use murmuration_chain::block::Block;
 use murmuration_chain::client_event::ClientEvent;
 use murmuration_chain::gate::Gate;
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::types::{Offer, Round};
+use murmuration_chain::types::{Hash, Offer, Round};
 use serde::Serialize;
 
 use crate::ConnectionId;
@@ -37,6 +37,8 @@ pub enum Want {
     Handovers(Round),
     /// The bytes of a snapshot's outline, for 0, or else of the piece before this number.
     Snapshot(Offer, u16),
+    /// A part of the blob with this hash, as its [index](murmuration_chain::types::pieces::BlobIndex) gives it.
+    Blob(Hash, u16),
 }
 
 /// The answer to a [`Want`].

@@ -36,6 +36,7 @@ impl Name {
                 Want::Checkpoint(round)
             }
             Self::Object(Object::Snapshot(offer, part)) => Want::Snapshot(offer, part),
+            Self::Object(Object::Blob(hash, part)) => Want::Blob(hash, part),
         }
     }
 }

@@ -34,6 +34,7 @@ pub struct House {
     pub log: Vec<Record>,
     pub events: Vec<Event>,
     pub snapshot: Option<Snapshot>,
+    pub module: Option<Bytes>,
     pub budget: u64,
     /// Its gateway serves nothing from before this round.
     pub oldest: Round,
@@ -141,6 +142,10 @@ impl House {
                 _ => None,
             }),
             Want::Handovers(round) => self.peer.handovers_from(round).map(Found::Bytes),
+            Want::Blob(hash, part) => self.module.as_ref().and_then(|module| {
+                let index = pieces::BlobIndex::of(module).filter(|it| it.hash() == hash)?;
+                index.part(part, &module[index.range(part)?]).map(Found::Bytes)
+            }),
             Want::Snapshot(offer, part) => self.snapshot.as_ref().and_then(|it| match part {
                 0 => Some(Found::Bytes(Manifest::of(it)?.outline)),
                 _ => Some(Found::Bytes(it.bytes.get(offer.piece(part - 1)?)?.to_vec().into())),
@@ -288,6 +293,7 @@ impl Town {
             log,
             events: Vec::new(),
             snapshot: None,
+            module: None,
             budget: 1 << 20,
             oldest: Round(0),
             lie: None,

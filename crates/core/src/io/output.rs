@@ -8,7 +8,8 @@ use bytes::Bytes;
 use crate::chain::block::Block;
 use crate::chain::topics::SignedHead;
 use crate::store::record::Record;
-use crate::types::{Contact, Gap, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
+use crate::types::pieces::BlobName;
+use crate::types::{Contact, Gap, Hash, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
 
 /// One request from a peer to its driver.
 #[derive(Clone, Debug)]
@@ -41,6 +42,10 @@ pub enum Output {
     ReadSnapshot(Ticket, Offer, Range<usize>),
     /// The answer to `fetch_snapshot`: a sealed one, if there is any and a peer within reach holds it.
     Snapshot(Option<Snapshot>),
+    /// Read this part of a blob, as its [index](crate::pieces::BlobIndex) gives it, then call `handle_blob_read` with this ticket.
+    ReadBlob(Ticket, BlobName, u16),
+    /// The answer to `fetch_blob`: the hash, and the bytes that have it.
+    Blob(Hash, Bytes),
     /// The peer has left the world, and may be dropped.
     Left {
         /// No council will ever count its vote key again. Erase the key, so that whoever steals

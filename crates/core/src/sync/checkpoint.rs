@@ -1,7 +1,7 @@
-//! Fetching a checkpoint or a snapshot from many servers at once.
+//! Fetching a checkpoint, a snapshot or a blob from many servers at once.
 //!
-//! The hash of either is that of its [`outline`], which has a hash for each piece. So any server can
-//! give any part, and a false part shows at once who sent it.
+//! The name of each vouches for all its [`Pieces`]. So any server can give any part, and a false part shows at once
+//! who sent it.
 
 use bytes::Bytes;
 
@@ -9,10 +9,14 @@ use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::net::Net;
 use crate::sync::fetch::Fetcher;
+use crate::types::CheckpointId;
 use crate::types::codec::{pack, unpack};
+use crate::types::pieces::Pieces;
 use crate::types::snapshot::{PIECE_BYTES, outline};
-use crate::types::{CheckpointId, Hash, MAX_SNAPSHOT_BYTES};
 use crate::wire::Object;
+
+/// The fewest and the most pieces of a [`Transfer`] that are under way at once.
+const WIDTH: (usize, usize) = (4, 32);
 
 /// What a server has to offer: the outline, and then the pieces.
 pub(super) fn checkpoint_parts(shared: &Shared, ledger: &Ledger) -> Vec<Bytes> {
@@ -23,22 +27,17 @@ pub(super) fn checkpoint_parts(shared: &Shared, ledger: &Ledger) -> Vec<Bytes> {
 
 /// The name of something that is fetched by its outline.
 pub(crate) trait Outlined {
-    /// Bounds what a false name can make a receiver hold.
-    const MAX_PIECES: usize = MAX_SNAPSHOT_BYTES / PIECE_BYTES;
-
-    /// The hash of the outline.
-    fn hash(&self) -> Hash;
+    /// What checks its parts.
+    fn pieces(&self) -> Pieces;
 
     /// What to ask a server for. Part 0 is the outline, and the pieces follow.
     fn part(&self, part: u16) -> Object;
 }
 
 impl Outlined for CheckpointId {
-    /// Enough for 200,000 members.
-    const MAX_PIECES: usize = (32 << 20) / PIECE_BYTES;
-
-    fn hash(&self) -> Hash {
-        self.hash
+    fn pieces(&self) -> Pieces {
+        // Enough for 200,000 members.
+        Pieces::outlined(self.hash, (32 << 20) / PIECE_BYTES)
     }
 
     fn part(&self, part: u16) -> Object {
@@ -48,26 +47,17 @@ impl Outlined for CheckpointId {
 
 pub(crate) struct Assembly<Id = CheckpointId> {
     pub id: Id,
-    /// Each part's hash, and the part once it has come. The outline is first, and brings the rest.
-    parts: Vec<(Hash, Option<Bytes>)>,
+    pub pieces: Pieces,
 }
 
 impl<Id: Outlined> Assembly<Id> {
     pub fn new(id: Id) -> Self {
-        Self { parts: vec![(id.hash(), None)], id }
+        Self { pieces: id.pieces(), id }
     }
 
     /// Takes the outline, which is part 0, or a piece. Returns whether it fits.
     pub fn take(&mut self, part: u16, bytes: Bytes) -> bool {
-        let most = if part == 0 { size_of::<Hash>() * Id::MAX_PIECES } else { PIECE_BYTES };
-        let fits = |it: &&mut (Hash, _)| bytes.len() <= most && blake3::hash(&bytes) == it.0;
-        let Some((_, place)) = self.parts.get_mut(usize::from(part)).filter(fits) else {
-            return false;
-        };
-        if place.replace(bytes.clone()).is_none() && part == 0 {
-            self.parts.extend(bytes.as_chunks().0.iter().map(|&it| (it, None)));
-        }
-        true
+        self.pieces.take(part, bytes)
     }
 
     /// Asks for what is neither here nor on its way. Returns false if there is no hope of it.
@@ -76,9 +66,8 @@ impl<Id: Outlined> Assembly<Id> {
     }
 
     /// The same, for only the first `width` parts that are lacking.
-    pub fn order_up_to(&self, net: &mut Net, fetcher: &mut Fetcher, width: usize) -> bool {
-        let lacking = (0..).zip(&self.parts).filter(|(_, (_, bytes))| bytes.is_none());
-        for object in lacking.take(width).map(|(part, _)| self.id.part(part)) {
+    fn order_up_to(&self, net: &mut Net, fetcher: &mut Fetcher, width: usize) -> bool {
+        for object in self.pieces.missing().take(width).map(|part| self.id.part(part)) {
             if !fetcher.objects().any(|other| other == object) && !fetcher.order(net, object) {
                 return fetcher.can_supply(object);
             }
@@ -87,27 +76,58 @@ impl<Id: Outlined> Assembly<Id> {
     }
 
     pub fn has_outline(&self) -> bool {
-        self.parts[0].1.is_some()
+        self.pieces.part(0).is_some()
     }
 
     pub fn is_whole(&self) -> bool {
-        self.parts.iter().all(|(_, bytes)| bytes.is_some())
-    }
-
-    /// The pieces that have come.
-    pub fn pieces(&self) -> impl Iterator<Item = &Bytes> {
-        self.parts[1..].iter().filter_map(|(_, piece)| piece.as_ref())
-    }
-
-    pub fn bytes(&self) -> Vec<u8> {
-        Vec::from_iter(self.pieces().cloned()).concat()
+        self.pieces.missing().next().is_none()
     }
 }
 
 impl Assembly {
     /// The ledger, unless the hash that was believed is of something else.
     pub fn finish(&self) -> Option<Ledger> {
-        let ledger = unpack(&self.bytes()).and_then(Ledger::validated).ok();
+        let ledger = unpack(&self.pieces.whole()?).and_then(Ledger::validated).ok();
         ledger.filter(|it| it.own_id() == Some(self.id))
+    }
+}
+
+/// A download that runs beside the live stream.
+pub(crate) struct Transfer {
+    pub fetcher: Fetcher,
+    /// How many pieces may be under way: one more after each, and half when the downlink queues.
+    /// A fixed number delays the live stream on a narrow downlink (journal 90).
+    width: usize,
+}
+
+impl Default for Transfer {
+    fn default() -> Self {
+        Self { fetcher: Fetcher::default(), width: WIDTH.0 }
+    }
+}
+
+impl Transfer {
+    /// Takes the parts that have come. Returns whether any was sound.
+    pub fn take_in(&mut self, net: &mut Net, assembly: &mut Assembly<impl Outlined>) -> bool {
+        let mut has_any = false;
+        while let Some((server, object, bytes)) = self.fetcher.collect(net) {
+            if !assembly.take(object.part(), bytes) {
+                net.counters.dropped_forged += 1;
+                self.fetcher.suspect(server);
+                continue;
+            }
+            let width = if net.uplink.downlink_queues { self.width / 2 } else { self.width + 1 };
+            (self.width, has_any) = (width.clamp(WIDTH.0, WIDTH.1), true);
+        }
+        has_any
+    }
+
+    /// Asks for more. Returns false if there is no hope of it.
+    pub fn order(&mut self, net: &mut Net, assembly: &Assembly<impl Outlined>) -> bool {
+        let has_hope = assembly.order_up_to(net, &mut self.fetcher, self.width);
+        if has_hope {
+            self.fetcher.hedge(net);
+        }
+        has_hope
     }
 }

@@ -13,6 +13,7 @@
 
 mod advisers;
 mod audit;
+pub(crate) mod blobs;
 pub(crate) mod bootstrap;
 pub(crate) mod catchup;
 mod checkpoint;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_core::pieces::BlobIndex;
 use murmuration_core::topics::SignedHead;
 use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
@@ -47,6 +48,8 @@ pub struct House {
     pub snapshot: Bytes,
     /// The answers to its calls for a snapshot.
     pub fetched: Vec<Option<Snapshot>>,
+    /// The blobs that it was given or has fetched.
+    pub blobs: Vec<(BlobIndex, Bytes)>,
     pub left: bool,
     /// It was told to erase its vote key as it left.
     pub off_roster: bool,
@@ -502,6 +505,12 @@ impl Village {
                     house.peer.as_mut().expect("it runs").handle_snapshot_read(now, ticket, bytes);
                 }
                 Output::Snapshot(found) => house.fetched.push(found),
+                Output::ReadBlob(ticket, name, part) => {
+                    let held = house.blobs.iter().find(|it| it.0.hash().starts_with(&name));
+                    let part = held.and_then(|(it, blob)| it.part(part, &blob[it.range(part)?]));
+                    house.peer.as_mut().expect("it runs").handle_blob_read(now, ticket, part);
+                }
+                Output::Blob(_, it) => house.blobs.push((BlobIndex::of(&it).expect("it fits"), it)),
                 Output::Left { off_roster } => {
                     house.watermark = house.peer.as_ref().map(Peer::watermark);
                     (house.peer, house.left, house.off_roster) = (None, true, off_roster);

@@ -91,6 +91,10 @@ pub(super) async fn find(state: Arc<State>, want: Want) -> Option<Found> {
             _ => None,
         },
         Want::Handovers(round) => lock(&state.peer).handovers_from(round).map(Found::Bytes),
+        Want::Blob(hash, part) => {
+            let read = tokio::task::spawn_blocking(move || state.module_store.serve(hash, part));
+            read.await.ok()?.map(Found::Bytes)
+        }
         Want::Snapshot(offer, 0) => {
             let mut held = state.snapshot_store.servable().into_iter();
             held.find(|it| it.offer() == offer).map(|it| Found::Bytes(it.outline))

@@ -82,6 +82,12 @@ impl Client {
         Ok(answer)
     }
 
+    /// Fetches the module of rules with this hash from any gateway that has it. One is fetched at a time.
+    pub async fn fetch_module(&self, hash: [u8; 32]) -> Result<bytes::Bytes, Ended> {
+        _ = self.wake.try_send(());
+        self.wait_for(|client, now| client.fetch_module(now, hash)).await
+    }
+
     /// Reads from another start, as after [`Ended::GivenUp`].
     pub fn restart(&self, start: Start) {
         let inner = &mut *lock(&self.inner);

@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/`, `modules/` and `snapshots/`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};

@@ -3,6 +3,7 @@
 pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
 pub(crate) mod handovers;
+pub(crate) mod module_store;
 pub(crate) mod repair;
 pub(crate) mod secret_file;
 pub(crate) mod snapshot_store;

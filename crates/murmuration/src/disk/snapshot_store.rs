@@ -306,7 +306,7 @@ pub(crate) fn position_of(path: &Path) -> Option<Position> {
     number.parse().ok().map(Position)
 }
 
-fn read_at(mut file: &File, start: u64, range: Range<usize>) -> io::Result<Bytes> {
+pub(super) fn read_at(mut file: &File, start: u64, range: Range<usize>) -> io::Result<Bytes> {
     file.seek(SeekFrom::Start(start + range.start as u64))?;
     let mut bytes = vec![0; range.len()];
     file.read_exact(&mut bytes)?;

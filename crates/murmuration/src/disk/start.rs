@@ -5,6 +5,7 @@ use std::path::Path;
 use murmuration_core::{Config, Identity, LogIndex, Output, Peer, Record, Time};
 
 use crate::disk::data_dir::DataDir;
+use crate::disk::module_store::ModuleStore;
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
 use crate::log::{self, Log};
@@ -21,6 +22,7 @@ pub(crate) struct Opened {
     /// That of the log's last position.
     pub checksum: Option<u32>,
     pub snapshot_store: SnapshotStore,
+    pub module_store: ModuleStore,
     /// Whether the key is known never to have written to a log.
     pub never_ran: bool,
     /// Whether it is known to have done so in this world.
@@ -29,14 +31,16 @@ pub(crate) struct Opened {
 
 /// Locks the directory and reads the log, which can take seconds.
 pub(crate) fn open(
-    options: &Options,
+    options: &mut Options,
     wrapper: Option<Wrapper<dyn Disk>>,
 ) -> Result<Opened, StartError> {
-    let (mut dir, file) = (DataDir::open(&options.data_dir)?, &options.world);
+    let mut dir = DataDir::open(&options.data_dir)?;
     crate::disk::repair::finish(&dir)?;
     let files: Box<dyn Disk> = Box::new(dir.files());
     let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
     let (mut log, mut recovered) = dir.open_log(disk, options.retention_bytes)?;
+    let module_store = crate::modules::open_store(options, &dir, recovered.is_empty())?;
+    let file = &options.world;
     let (me, founding) =
         (Identity::from_secret(dir.secret()?).id(), recovered.first().and_then(Record::founding));
     if founding.zip(file.founding).is_some_and(|(logged, named)| logged != named) {
@@ -66,6 +70,7 @@ pub(crate) fn open(
         recovered,
         checksum,
         snapshot_store,
+        module_store,
         never_ran: usage == Usage::Never,
         has_run_here,
     })

@@ -33,7 +33,9 @@ impl WorldSettings {
         fn set<T>(setting: &mut T, chosen: Option<T>) {
             chosen.into_iter().for_each(|it| *setting = it);
         }
+        let module = world.module();
         set(&mut world.rules, self.rules);
+        module.into_iter().for_each(|hash| world.set_module(hash));
         set(&mut world.round_ms, self.round_ms);
         set(&mut world.publisher_bytes_per_s, self.publisher_bytes_per_s);
         set(&mut world.capacity_bytes_per_s, self.capacity_bytes_per_s);
@@ -61,11 +63,9 @@ pub fn parse_voters<'a>(
 
 /// Fails unless the `world` that exists has the settings that are `wanted`, and names those that differ.
 pub(crate) fn check_same(world: &World, wanted: &World) -> Result<(), StartError> {
-    if world.rules != wanted.rules {
-        return Err(StartError::OtherRules {
-            world: world.rules.clone(),
-            game: wanted.rules.clone(),
-        });
+    if world.rules_name() != wanted.rules_name() {
+        let (world, game) = (world.rules_name().into(), wanted.rules_name().into());
+        return Err(StartError::OtherRules { world, game });
     }
     let (has, wants) = (by_name(world), by_name(wanted));
     let names = BTreeSet::from_iter(has.keys().chain(wants.keys()));
@@ -85,6 +85,7 @@ pub(crate) fn check_same(world: &World, wanted: &World) -> Result<(), StartError
 fn by_name(world: &World) -> toml::Table {
     let mut all = toml::Table::try_from(world).expect("settings are plain values");
     all.remove("council");
+    all.remove("rules");
     all.extend(toml::Table::try_from(world.council).expect("settings are plain values"));
     let voters = BTreeSet::from_iter(world.voters.iter().map(ToString::to_string));
     all.insert("voters".into(), Vec::from_iter(voters).into());

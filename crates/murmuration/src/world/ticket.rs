@@ -308,6 +308,15 @@ fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
     Ok(())
 }
 
+/// Replaces the certificate that a host has given itself, once its world has changed before the founding.
+pub(crate) fn recertify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
+    if is_present(&WorldFile::owner_key_path(&world_path(data_dir)))? {
+        let path = data_dir.join(CERTIFICATE);
+        if_present(std::fs::remove_file(&path)).map_err(FileError::at(&path))?;
+    }
+    certify_host(world, data_dir)
+}
+
 fn world_path(data_dir: &Path) -> PathBuf {
     data_dir.join(WORLD_FILE)
 }

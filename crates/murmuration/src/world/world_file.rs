@@ -160,6 +160,18 @@ impl WorldFile {
         Self::edit(path, |file| edit(&mut file.lasting_contacts))
     }
 
+    /// The file that it was loaded from or saved to, if any.
+    pub(crate) fn path(&self) -> Option<PathBuf> {
+        if let Place::File(path) = &*lock(&self.home) { Some(path.clone()) } else { None }
+    }
+
+    /// Has a world that is yet to be founded name a module, in its file too.
+    pub(crate) fn set_module(&mut self, hash: [u8; 32]) -> Result<(), FileError> {
+        self.world.set_module(hash);
+        self.path()
+            .map_or(Ok(()), |it| Self::edit(&it, |file| file.world.set_module(hash)).map(drop))
+    }
+
     /// Gives the file at `path`, from which this was loaded, these lasting contacts, unless that is no news.
     pub(crate) fn keep_list(
         &self,
@@ -291,7 +303,7 @@ fn check(world: &World) -> Result<(), String> {
             "a round length or a rate is zero; make a world with settings above zero".into()
         );
     }
-    if world.rules.len() > MAX_RULES_BYTES || world.rules.contains(char::is_control) {
+    if world.rules_name().len() > MAX_RULES_BYTES || world.rules.contains(char::is_control) {
         return Err(format!(
             "the name of its rules must be one line of at most {MAX_RULES_BYTES} bytes"
         ));

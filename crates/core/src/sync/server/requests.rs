@@ -32,7 +32,7 @@ const CARRYING_PAUSE: Duration = Duration::from_millis(100);
 /// sixteenth of its size, since it uses only idle uplink.
 pub(crate) fn price(request: &Message, server: &Server) -> usize {
     match *request {
-        Message::Fetch(Object::Snapshot(..), ..) => 1000,
+        Message::Fetch(Object::Snapshot(..) | Object::Blob(..), ..) => 1000,
         Message::Fetch(object, _, chunks) => {
             let asked = if server.has_loaded(object) { chunks } else { u128::MAX };
             1000 + 55 * asked.count_ones() as usize

@@ -17,6 +17,7 @@ impl Host {
     pub fn find(&self, want: Want) -> Found {
         let block = |it| if let Record::Block(it) = it { Some(it) } else { None };
         let found = match want {
+            Want::Blob(..) => None,
             Want::Blocks(from) => {
                 let records = self.disk.read(Read::Blocks { from, count: BLOCKS_READ });
                 (!records.is_empty())

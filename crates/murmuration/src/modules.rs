@@ -1,0 +1,195 @@
+//! The modules that hold a world's rules: naming one at a founding, storing them, and fetching them from other peers.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use murmuration_chain::types::codec::prefix;
+use murmuration_chain::types::pieces::MAX_BLOB_BYTES;
+
+use crate::disk::data_dir::DataDir;
+use crate::disk::module_store::{ModuleStore, read_bounded};
+use crate::disk::secret_file::{if_present, is_present, write_whole};
+use crate::driver::Order;
+use crate::node::State;
+use crate::snapshots::{ask, blocking};
+use crate::world::ticket::recertify_host;
+use crate::{FileError, Node, Options, Pending, StartError, Stopped, WORLD_FILE, World, WorldFile};
+
+/// The largest module of rules.
+pub const MAX_MODULE_BYTES: usize = MAX_BLOB_BYTES;
+
+/// A module of rules, as `murmuration game build` makes it.
+#[derive(Clone)]
+pub enum ModuleSource {
+    /// The file that holds it.
+    File(PathBuf),
+    /// Its bytes.
+    Bytes(Bytes),
+}
+
+impl ModuleSource {
+    /// Its bytes. This checks only their size and that they begin as WebAssembly does.
+    pub fn read(&self) -> Result<Bytes, ModuleError> {
+        let bytes = match self {
+            Self::File(path) => read_bounded(path).map_err(FileError::at(path))?,
+            Self::Bytes(bytes) => bytes.clone(),
+        };
+        if !bytes.starts_with(b"\0asm") {
+            return Err(ModuleError::NotWebAssembly);
+        }
+        (bytes.len() <= MAX_MODULE_BYTES).then_some(bytes).ok_or(ModuleError::TooLarge)
+    }
+}
+
+macro_rules! sources {
+    ($($from:ty => $variant:ident),*) => {$(
+        impl From<$from> for ModuleSource {
+            fn from(source: $from) -> Self {
+                Self::$variant(source.into())
+            }
+        }
+    )*};
+}
+sources!(PathBuf => File, &Path => File, &str => File, Vec<u8> => Bytes, Bytes => Bytes, &'static [u8] => Bytes);
+
+impl std::fmt::Debug for ModuleSource {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::File(path) => path.fmt(f),
+            Self::Bytes(bytes) => write!(f, "Module({} bytes)", bytes.len()),
+        }
+    }
+}
+
+/// Why a module was not taken. Nothing has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum ModuleError {
+    /// It is some other kind of file.
+    #[error("the game is no WebAssembly module; give the file that `murmuration game build` makes")]
+    NotWebAssembly,
+    /// It is over the limit.
+    #[error("a module has at most {} MiB; build it for release, or move data out of it", MAX_MODULE_BYTES >> 20)]
+    TooLarge,
+    /// The peer was started with a module that is not its world's.
+    #[error(
+        "this world has never had this module; start the peer without `game`, and have the owner patch \
+         the world with `murmuration game activate`, or host a new world in another directory"
+    )]
+    NotTheWorlds,
+    /// The peer was to found a world whose module it lacks, so that nobody could ever play.
+    #[error("this world names a module that its founder must have; give that file as `game`")]
+    NeededToFound,
+    /// Its file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The peer has stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+impl WorldFile {
+    /// Like [`create`](Self::create), for a world that plays by a module. A copy of that is saved as `PATH.wasm`,
+    /// where the world's founder will find it.
+    pub fn create_for_game(
+        path: &Path,
+        module: &[u8],
+        adjust: impl FnOnce(&mut World),
+    ) -> Result<Self, FileError> {
+        let file = Self::create(path, |world| {
+            adjust(world);
+            world.set_module(blake3::hash(module).into());
+        })?;
+        write_whole(&path.with_added_extension("wasm"), module, true).map(|()| file)
+    }
+}
+
+/// Opens the store of a peer that is starting, and keeps its [game](Options::game) there. A world that nobody else can
+/// have seen yet comes to name that. The caller holds the directory's lock, and has yet to claim it for the world.
+pub(crate) fn open_store(
+    options: &mut Options,
+    dir: &DataDir,
+    is_first_run: bool,
+) -> Result<ModuleStore, StartError> {
+    let (store, path) = (ModuleStore::open(&options.data_dir)?, options.world.path());
+    let founds = options.found && is_first_run && options.world.founder.is_none();
+    if let Some(module) = options.game.as_ref().map(ModuleSource::read).transpose()? {
+        let hash = blake3::hash(&module).into();
+        let is_private = path.as_ref().is_none_or(|it| *it == options.data_dir.join(WORLD_FILE));
+        let mut named = options.world.world.clone();
+        named.set_module(hash);
+        if named == options.world.world || (path.is_none() && dir.has_been_in(&named)?) {
+            options.world.world = named;
+        } else if founds && is_private && !is_present(&options.data_dir.join("world-id"))? {
+            options.world.set_module(hash)?;
+            recertify_host(&options.world.world, &options.data_dir)?;
+        } else if store.find(prefix(&hash)).is_none() {
+            return Err(ModuleError::NotTheWorlds.into());
+        }
+        store.keep(&module)?;
+    }
+    if let Some(hash) = options.world.world.module().filter(|_| founds)
+        && store.read(hash)?.is_none()
+    {
+        let beside = path.unwrap_or_default().with_added_extension("wasm");
+        let module = if_present(read_bounded(&beside)).map_err(FileError::at(&beside))?;
+        store.keep(
+            &module.filter(|it| blake3::hash(it) == hash).ok_or(ModuleError::NeededToFound)?,
+        )?;
+    }
+    Ok(store)
+}
+
+impl Node {
+    /// Stores a module durably, serves it to other peers and clients from then on, and gives its hash.
+    pub fn keep_module(&self, bytes: impl Into<Bytes>) -> Pending<Result<[u8; 32], ModuleError>> {
+        let (reply, answer) = Pending::new(Err(self.state.why_stopped().into()));
+        let (state, module) = (self.state.clone(), ModuleSource::Bytes(bytes.into()));
+        self.state.runtime.spawn_blocking(move || {
+            let is_running = state.stopped().map_or(Ok(()), |it| Err(it.into()));
+            let bytes = is_running.and_then(|()| module.read());
+            _ = reply.send(bytes.and_then(|it| Ok(state.module_store.keep(&it)?)));
+        });
+        answer
+    }
+
+    /// The module with this hash, from the disk or else from any peers that have it. It is then stored and served.
+    ///
+    /// The search goes on until it succeeds or the answer is dropped. Ask only for a hash that the world's founding or
+    /// its owner has named, since whatever has that hash is kept for good.
+    pub fn fetch_module(&self, hash: [u8; 32]) -> Pending<Result<Bytes, Stopped>> {
+        let (mut reply, answer) = Pending::new(Err(self.state.why_stopped()));
+        let state = self.state.clone();
+        self.state.runtime.spawn(async move {
+            tokio::select! {
+                found = fetch(&state, hash) => drop(reply.send(found)),
+                () = reply.closed() => {}
+            }
+        });
+        answer
+    }
+
+    /// Fetches the founding's module even if no game asks for it, so that this peer can serve newcomers and clients.
+    pub(crate) fn stock_module(&self) {
+        let (state, hash) = (self.state.clone(), self.world().module());
+        self.until_stopped(async move {
+            if let Some(hash) = hash {
+                _ = fetch(&state, hash).await;
+            }
+        });
+    }
+}
+
+async fn fetch(state: &Arc<State>, hash: [u8; 32]) -> Result<Bytes, Stopped> {
+    let stored = blocking(state, move |state| state.module_store.read(hash)).await?;
+    if let Some(module) = stored.map_err(Stopped::unreadable)? {
+        return Ok(module);
+    }
+    let module = ask(state, |reply| Order::FetchModule(hash, reply)).await?;
+    tracing::info!(hash = hex::encode(hash), bytes = module.len(), "fetched a module");
+    let copy = module.clone();
+    if let Err(error) = blocking(state, move |state| state.module_store.keep(&copy)).await? {
+        tracing::warn!(%error, "a fetched module was not kept");
+    }
+    Ok(module)
+}
