@@ -1,30 +1,28 @@
 //! A move as an event's payload. `docs/wire.md` has the format.
 
 use bytes::Bytes;
-use murmuration_chain::types::{
-    AccountProof, Certificate, Identity, MAX_PAYLOAD_BYTES, Revocation, Signature, World,
-};
+use murmuration_chain::types::{AccountProof, Certificate, MAX_PAYLOAD_BYTES, Revocation, Signature};
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 
+use crate::activation::Activation;
+
 /// The first byte occurs in no UTF-8 text, and the second is the format.
 const PREFIX: &[u8] = b"\xfe\x01";
-/// An envelope or a commitment that ends in this moves its game to the second edition.
-const EDITION_MARK: &[u8] = b"\xffedition 2";
 pub(crate) const MAX_MOVE_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
 
 /// What an envelope holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Move(Bytes),
-    /// The owner's word that the world plays by this version from here on.
-    Activation(u32, Signature),
-    /// The account that the player's certificate names, for its later moves. The certificate gives it a date, and
-    /// follows the envelope's end, where the first edition does not look.
+    /// The owner's word that the world plays by another module. That follows the envelope's end. What comes before
+    /// is what games with native rules read as a version that they lack, so that they stop.
+    Activation(u32, Signature, #[serde(skip)] Option<Box<Activation>>),
+    /// The account that the player's certificate names, for its later moves. The certificate follows the envelope's end.
     Account(Box<AccountProof>, #[serde(skip)] Option<Box<Certificate>>),
-    /// A certificate that names none, in the second edition.
+    /// A certificate that names none.
     NoAccount(Box<Certificate>),
-    /// The owner's ban of a key that has an account, in the second edition. Any player may pass it on.
+    /// The owner's ban of a key that has an account. Any player may pass it on.
     Ban(Box<Revocation>),
 }
 
@@ -50,10 +48,6 @@ impl Turn {
 }
 
 impl Body {
-    pub fn activation(world: &World, owner: &Identity, version: u32) -> Self {
-        Self::Activation(version, owner.sign(&activation_text(world, version)))
-    }
-
     pub fn json(&self) -> Bytes {
         match self {
             Self::Move(json) => json.clone(),
@@ -62,28 +56,17 @@ impl Body {
     }
 }
 
-pub(crate) fn activation_text(world: &World, version: u32) -> Vec<u8> {
-    [&b"murmuration activate rules"[..], &world.id(), &version.to_le_bytes()].concat()
-}
-
 pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> Bytes {
     let back = if follows == 0 { 0 } else { number - follows };
     let fields = (number, back, number - unsettled, body);
     let mut bytes =
         postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes");
-    if let Body::Account(_, Some(certificate)) = body {
-        bytes.extend(certificate.encode());
+    match body {
+        Body::Account(_, Some(certificate)) => bytes.extend(certificate.encode()),
+        Body::Activation(.., Some(activation)) => bytes.extend(crate::record::pack(activation)),
+        _ => {}
     }
     bytes.into()
-}
-
-pub(crate) fn mark(payload: &[u8]) -> Bytes {
-    [payload, EDITION_MARK].concat().into()
-}
-
-pub(crate) fn is_marked(payload: &[u8]) -> bool {
-    payload.ends_with(EDITION_MARK)
-        && (payload.starts_with(PREFIX) || payload.starts_with(SHOWDOWN_PREFIX))
 }
 
 /// What any payload means, unless it is a showdown's. One with no envelope is a move as it stands, so that
@@ -92,8 +75,10 @@ pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
     let wrapped = || {
         let ((number, back, open, mut body), rest): ((u64, u64, u64, Body), _) =
             postcard::take_from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
-        if let Body::Account(_, certificate) = &mut body {
-            *certificate = postcard::from_bytes(rest).ok();
+        match &mut body {
+            Body::Account(_, certificate) => *certificate = postcard::from_bytes(rest).ok(),
+            Body::Activation(.., activation) => *activation = postcard::from_bytes(rest).ok(),
+            _ => {}
         }
         let follows = if back == 0 { 0 } else { number.checked_sub(back)? };
         let turn = Turn { number, follows, unsettled: number.checked_sub(open)? };

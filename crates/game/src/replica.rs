@@ -1,393 +1,371 @@
-//! A game as a pure function of the stream. It reads no peer, clock or disk.
+//! One copy of a game, as a pure function of its events. It reads no peer, clock or disk.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::topics::Sections;
-use murmuration_chain::types::{Event, PeerId, Position, Signature, Topic, World};
-use murmuration_client::Presence;
-use murmuration_client::showdown::{Revealed, SHOWDOWN_PREFIX, Tally};
+use murmuration_chain::types::{Event, PeerId, Position, Topic, World};
+use murmuration_client::showdown::{Showdown, Tally};
+use murmuration_module::{Failure, Limits, Manifest, ModuleId, Ran, State, Verdict};
+use serde::{Deserialize, Serialize};
 
-use crate::bids::Bids;
-use crate::envelope::{Body, activation_text, is_marked, unwrap};
-use crate::host::{Call, Host, Occasion, Refusal};
-use crate::record::{Record, TimerId};
-use crate::{GameError, News, Outcome};
+use crate::activation::Terms;
+use crate::allowance::{Offer, Pools, RESULT_BYTE_STEPS, RULE_STEPS};
+use crate::envelope::{Body, unwrap};
+use crate::library::{Call, Halt, Library, Rule};
+use crate::record::{Player, Record, Timer, TimerId, pack};
+use crate::{Cursor, News, Outcome};
 
 /// A reason is stored, and may quote what a player sent.
 const MAX_REASON_BYTES: usize = 200;
+/// All that is stored of a failure, since its words may differ between machines.
+pub(crate) const FAILED: &str = "the rules failed on this move";
+/// A timer that is short of steps waits for this long, and for twice as long each time, up to a minute.
+const FIRST_DELAY_MS: u64 = 250;
+const MOST_DOUBLINGS: u8 = 8;
 
+/// A clone shares the record and the state.
+#[derive(Clone, Debug)]
 pub(crate) struct Replica {
-    pub world: World,
-    /// With one, it is given only that topic's events, and its state is one section of each snapshot.
+    /// With one, it is given only that topic's events.
     pub topic: Option<Topic>,
-    /// How far the stream has got. Without a topic, that is the record's position.
-    pub passed: Position,
-    /// How far it had got when each open showdown began. A quiet topic's last event may be older than any log.
-    pub began: BTreeMap<TimerId, Position>,
+    pub head: Head,
     pub record: Record,
-    pub news: VecDeque<News>,
-    /// The snapshot of the last position, if one was due there.
-    pub snapshot: Option<Bytes>,
+    pub state: State,
 }
 
-pub(crate) fn other_topics() -> GameError {
-    GameError::Broken(
-        "cannot load this world's snapshot, which a game with other topics made".into(),
-    )
+/// The part of the record that nearly every event changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub module: [u8; 32],
+    pub version: u32,
+    /// The serial number of the last activation.
+    pub activation: u64,
+    pub position: Position,
+    /// The time of the last position or timer.
+    pub time_ms: u64,
+    /// The history of the last position.
+    pub history: u64,
+    pub timers_set: u64,
+    /// That of its last news.
+    pub cursor: Cursor,
+    pub pools: Pools,
 }
 
-/// A replica's `passed` and `began`.
-type Progress = (Position, BTreeMap<TimerId, Position>);
-
-/// How far a section's stream had got, and its [contents](Replica::contents).
-pub(crate) fn split_section(section: &[u8]) -> Result<(Progress, &[u8]), GameError> {
-    postcard::take_from_bytes(section).map_err(|_| other_topics())
+/// What a replica works with, and what it has to say.
+pub(crate) struct Stage<'a> {
+    pub world: &'a World,
+    /// The player's topic. With none, the notes are those of every topic.
+    pub topic: Option<&'a Topic>,
+    pub library: &'a mut Library,
+    pub notes: &'a mut Vec<Note>,
 }
 
-/// The version that a world begins with: the number at the end of its rules' name, or else 1.
-pub(crate) fn first_version(world: &World) -> u32 {
-    world.rules.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0).max(1)
-}
-
-fn require(host: &dyn Host, version: u32) -> Result<(), GameError> {
-    match host.versions().into_inner() {
-        (_, has) if has < version => Err(GameError::NeedsUpdate { needs: version, has }),
-        (oldest, _) if version < oldest => Err(GameError::NeedsOlderRules(version)),
-        _ => Ok(()),
-    }
+pub(crate) enum Note {
+    /// Only the news that every peer has alike has a cursor.
+    News(News, Option<Cursor>),
+    /// This player's move with this number was short of steps, and has had no turn.
+    Deferred(PeerId, u64),
+    /// What came of the activation with this serial number.
+    Activated(u64, Outcome),
 }
 
 impl Replica {
-    pub fn new(world: World) -> Self {
-        let (topic, passed, began, record, news) = Default::default();
-        Self { world, topic, passed, began, record, news, snapshot: None }
+    /// One with no state and no record, which is about to be [started](Self::start) or to inherit them.
+    pub fn new(topic: Option<Topic>, module: ModuleId, manifest: &Manifest) -> Self {
+        let head = Head {
+            module: module.0,
+            version: manifest.version,
+            activation: 0,
+            position: Position(0),
+            time_ms: 0,
+            history: 0,
+            timers_set: 0,
+            cursor: Cursor::default(),
+            pools: Pools::new(manifest.topics.len()),
+        };
+        Self { topic, head, record: Record::default(), state: State::with_tables(&manifest.tables) }
     }
 
-    pub fn begin(&mut self, host: &mut dyn Host, version: u32) -> Result<(), GameError> {
-        require(host, version)?;
-        host.load(version, None)?;
-        (self.record, self.passed, self.began) =
-            (Record::new(version), Position(0), BTreeMap::new());
-        self.news.push_back(News::Loaded(Position(0)));
-        let refusal = self.run(host, self.occasion(None), &Call::Start)?;
-        refusal.map_or(Ok(()), |why| Err(GameError::Broken(format!("failed to start: {why}"))))
+    pub fn module(&self) -> ModuleId {
+        ModuleId(self.head.module)
     }
 
-    pub fn restore(&mut self, host: &mut dyn Host, snapshot: &Bytes) -> Result<(), GameError> {
-        match &self.topic {
-            None => self.load(host, snapshot).map(|()| self.passed = self.record.position)?,
-            Some(topic) => {
-                let section = Sections::split(snapshot).topics.remove(topic);
-                self.restore_section(host, &section.ok_or_else(other_topics)?)?;
+    /// The hash of all that peers must agree on.
+    pub fn hash(&self) -> [u8; 32] {
+        let parts = (&self.head, self.record.0.root(), self.state.root());
+        blake3::derive_key("murmuration game state", &pack(&parts))
+    }
+
+    /// The inner error has the words of a refusal or a failure.
+    pub fn start(&mut self, stage: &mut Stage) -> Result<Result<(), String>, Halt> {
+        let ran = self.call(stage, Rule::Start, None, Limits::LARGE)?;
+        Ok(self.conclude(stage, ran, None).map_err(|it| format!("the rules failed to start: {it}")))
+    }
+
+    /// Moves to a module, unless that or its migration is faulty. It then stays as it was, on every machine.
+    pub fn migrate(
+        &mut self,
+        stage: &mut Stage,
+        module: ModuleId,
+        inherited: Option<&Bytes>,
+    ) -> Result<Result<(), String>, Halt> {
+        let Manifest { version, tables, .. } = match stage.library.judge(module)? {
+            Ok(rules) => rules.module.manifest().clone(),
+            Err(why) => return Ok(Err(why)),
+        };
+        let from = self.head.version;
+        if version < from {
+            return Ok(Err(format!("the world plays by version {from}, and this module is version {version}")));
+        }
+        let mut next = self.clone();
+        (next.head.module, next.head.version) = (module.0, version);
+        next.state.reshape(&tables);
+        let ran = next.call(stage, Rule::Migrate(from, inherited), None, Limits::LARGE)?;
+        if let Err(why) = next.conclude(stage, ran, None) {
+            return Ok(Err(format!("the migration to version {version} failed: {why}")));
+        }
+        *self = next;
+        self.tell(stage, News::Patched(version));
+        Ok(Ok(()))
+    }
+
+    /// Takes an activation that is new and has the owner's signature.
+    pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
+        let topics = stage.library.get(self.module())?.module.manifest().topics.clone();
+        let result = match stage.library.judge(terms.module())? {
+            Ok(rules) if rules.module.manifest().topics != topics => {
+                Err("a patch must list the same topics as the rules before it".into())
             }
-        }
-        self.news.push_back(News::Loaded(self.passed));
+            _ => self.migrate(stage, terms.module(), None)?,
+        };
+        self.head.activation = terms.serial;
+        let outcome = result.map_or_else(Outcome::Illegal, |()| Outcome::Taken);
+        stage.notes.push(Note::Activated(terms.serial, outcome));
         Ok(())
     }
 
-    pub fn restore_section(
-        &mut self,
-        host: &mut dyn Host,
-        section: &[u8],
-    ) -> Result<(), GameError> {
-        let rest;
-        ((self.passed, self.began), rest) = split_section(section)?;
-        self.load(host, rest)
-    }
-
-    /// Its topic's section of a snapshot.
-    #[cfg(feature = "member")]
-    pub fn section(&self, host: &mut dyn Host) -> Result<Bytes, GameError> {
-        let start =
-            postcard::to_stdvec(&(self.passed, &self.began)).expect("plain data always encodes");
-        Ok([start, self.contents(host)?].concat().into())
-    }
-
-    /// Its record and its state, which follow from its topic's events alone.
-    pub fn contents(&self, host: &mut dyn Host) -> Result<Vec<u8>, GameError> {
-        Ok([self.record.encode(), host.save()?].concat())
-    }
-
-    /// Works with the host turned to the topic with this place among the game's. The player gets no news of that.
-    pub fn aside<T>(
-        &mut self,
-        host: &mut dyn Host,
-        place: usize,
-        work: impl FnOnce(&mut Self, &mut dyn Host) -> T,
-    ) -> T {
-        host.turn_to(Some(place));
-        let result = work(self, host);
-        host.turn_to(None);
-        self.news.clear();
-        result
-    }
-
-    fn load(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<(), GameError> {
-        let (record, state) = Record::restore(bytes)?;
-        require(host, record.version)?;
-        host.load(record.version, Some(state))?;
-        self.record = record;
-        if !self.record.is_second_edition {
-            Vec::from_iter(self.record.timers.keys().copied())
-                .into_iter()
-                .for_each(|it| self.open(it));
+    /// Goes on to a position. A recovery may have given up keys that opened bids, so it leaves no showdown open.
+    pub fn pass(&mut self, position: Position, time_ms: u64, history: u64) {
+        (self.head.position, self.head.time_ms) = (position, time_ms);
+        if history > self.head.history {
+            self.head.history = history;
+            self.record.close_all_showdowns();
         }
+    }
+
+    pub fn fire(&mut self, stage: &mut Stage, id: TimerId) -> Result<(), Halt> {
+        self.head.time_ms = self.head.time_ms.max(id.0);
+        let Some(mut timer) = self.record.take_timer(id) else { return Ok(()) };
+        let result = timer.ends_showdown.then(|| self.record.result(id.1));
+        let prepaid = result.as_ref().map_or(0, |it| it.get().len() as u64 * RESULT_BYTE_STEPS);
+        let rule = Rule::Timer(&timer.json, result.as_deref());
+        let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))? else {
+            let later = self.head.time_ms.saturating_add(FIRST_DELAY_MS << timer.delays.min(MOST_DOUBLINGS));
+            timer.delays = timer.delays.saturating_add(1);
+            self.record.put_timer((later, id.1), &timer);
+            return Ok(());
+        };
+        if timer.ends_showdown {
+            self.record.close_showdown(id.1);
+        }
+        self.conclude_unasked(stage, ran, timer.sponsor, "a timer");
         Ok(())
     }
 
-    /// Starts to count the showdown that a timer ends, if it ends one.
-    fn open(&mut self, id: TimerId) {
-        let tally = self.record.showdown(id).map(|terms| Tally::new(&self.world.id(), terms));
-        self.record.bids.extend(tally.map(|it| (id, Bids::new(it))));
+    /// The entry of a key, which is new if the world has never seen it.
+    fn meet(&mut self, id: PeerId) -> Player {
+        self.record.player(id).unwrap_or_else(|| {
+            let player = Player { since_ms: self.head.time_ms, ..Player::default() };
+            self.record.put_player(id, &player);
+            player
+        })
     }
 
-    /// The position after which an open showdown's events come.
-    pub fn start_of(&self, id: TimerId) -> Position {
-        self.began.get(&id).copied().unwrap_or(self.record.bids[&id].tally.terms.after)
-    }
-
-    /// If the snapshot that was just loaded lacks tallies, the events after this position must be
-    /// [counted](Self::count) again.
-    pub fn uncounted(&self) -> Option<Position> {
-        let starts = self.record.bids.keys().map(|&id| self.start_of(id));
-        starts.min().filter(|it| !self.record.is_second_edition && *it < self.passed)
-    }
-
-    /// Counts an event for each open showdown.
-    pub fn count(&mut self, event: &Event, time: Duration) {
-        if event.payload.starts_with(SHOWDOWN_PREFIX) && self.takes(event) {
-            let record = &mut self.record;
-            let account = record.is_second_edition.then(|| record.account(event.id.broadcaster));
-            record.bids.values_mut().for_each(|it| it.count(event, time, account.as_deref()));
+    pub fn presence(&mut self, stage: &mut Stage, id: PeerId, joined: bool) -> Result<(), Halt> {
+        let player = Player { has_joined: true, ..self.meet(id) };
+        self.record.put_player(id, &player);
+        if joined && self.record.has_void_account(id) {
+            self.record.put_name(id, None);
         }
-    }
-
-    /// The events up to this position cannot be counted again.
-    pub fn lose(&mut self, through: Position) {
-        let lacks = Vec::from_iter(self.record.bids.keys().map(|&id| self.start_of(id) < through));
-        self.record.bids.values_mut().zip(lacks).for_each(|(it, lacks)| it.lacks_events |= lacks);
-    }
-
-    pub fn takes(&self, event: &Event) -> bool {
-        self.topic.is_none() || event.topic == self.topic
-    }
-
-    /// Whether it needs a tally that it lacks, for a timer up to this time or for the snapshots after this event.
-    pub fn needs_snapshot(&self, time_ms: u64, event: Option<&Event>) -> bool {
-        let is_marked = event.is_some_and(|it| self.takes(it) && is_marked(&it.payload));
-        let mut needed = self.record.bids.iter().take_while(|(id, _)| is_marked || id.0 <= time_ms);
-        needed.any(|(_, it)| it.lacks_events)
-    }
-
-    /// The next timer, if it comes before whatever happens at `time_ms`.
-    pub fn due(&self, time_ms: u64) -> Option<TimerId> {
-        self.record.timers.keys().next().copied().filter(|id| id.0 <= time_ms)
-    }
-
-    pub fn fire(&mut self, host: &mut dyn Host) -> Result<(), GameError> {
-        let bids = self.due(u64::MAX).and_then(|id| self.record.bids.get(&id));
-        self.fire_with(host, bids.map(|it| it.tally.result()))
-    }
-
-    /// Fires the next timer, with this as the result of its showdown.
-    pub fn fire_with(
-        &mut self,
-        host: &mut dyn Host,
-        revealed: Option<Revealed>,
-    ) -> Result<(), GameError> {
-        let (id, timer) = self.record.timers.pop_first().expect("a timer is due");
-        self.record.time_ms = id.0;
-        self.began.remove(&id);
-        let players = revealed.iter().flat_map(|it| it.values.keys().chain(&it.withheld));
-        let mut accounts = BTreeMap::from_iter(players.map(|&it| (it, self.record.account(it))));
-        accounts.extend(self.record.bids.remove(&id).into_iter().flat_map(Bids::into_accounts));
-        self.run(
-            host,
-            Occasion { revealed, accounts, ..self.occasion(None) },
-            &Call::Timer(timer.json),
-        )
-        .map(drop)
-    }
-
-    pub fn presence(
-        &mut self,
-        host: &mut dyn Host,
-        time_ms: u64,
-        it: Presence,
-    ) -> Result<(), GameError> {
-        self.record.pass(it.position, time_ms, 0);
-        self.record.players.entry(it.peer).or_default();
-        if it.joined && self.record.has_void_account(it.peer) {
-            self.record.accounts.remove(&it.peer);
-        }
-        self.greet(host, it.peer, it.joined)?;
-        self.take_snapshot(host, false)
+        self.greet(stage, id, joined, true).map(drop)
     }
 
     /// Whether the rules have yet to see a player join. A client is on no roster, so it joins with its first event.
-    pub fn is_stranger(&self, player: PeerId) -> bool {
-        self.world.presence && !self.record.players.contains_key(&player)
+    pub fn is_stranger(&self, world: &World, player: PeerId) -> bool {
+        world.presence && !self.record.player(player).is_some_and(|it| it.has_joined)
     }
 
-    pub fn event(
-        &mut self,
-        host: &mut dyn Host,
-        time_ms: u64,
-        event: &Event,
-    ) -> Result<(), GameError> {
-        if self.topic.is_some() {
-            self.record.position = self.record.position.max(event.position - 1);
+    /// Takes any event but an activation that counts.
+    pub fn event(&mut self, stage: &mut Stage, event: &Event) -> Result<(), Halt> {
+        let (id, content) = (event.id.broadcaster, unwrap(&event.payload));
+        match &content {
+            Some((_, Body::Ban(ban))) => return Ok(self.ban(stage, id, ban)),
+            Some((None, Body::Activation(..))) => return Ok(()),
+            _ if self.record.has_void_account(id) => self.rename(stage, id, None)?,
+            _ => {}
         }
-        self.record.pass(event.position, time_ms, event.payload.len());
-        if !self.record.is_second_edition && is_marked(&event.payload) {
-            self.record.begin_second_edition();
+        let mut player = self.meet(id);
+        if content.is_none() {
+            let bytes = self.record.count(event, Duration::from_millis(self.head.time_ms));
+            self.charge(Some(id), RULE_STEPS + bytes * RESULT_BYTE_STEPS);
         }
-        let (player, version) = (event.id.broadcaster, self.record.version);
-        let content = unwrap(&event.payload);
-        if let (true, Some((_, Body::Ban(ban)))) = (self.record.is_second_edition, &content) {
-            self.ban(ban);
-            return self.take_snapshot(host, false);
-        } else if self.record.has_void_account(player) {
-            self.rename(host, player, None)?;
+        if stage.world.presence && !player.has_joined {
+            // Only a move is sent again if it is deferred.
+            let is_move = matches!(content, Some((_, Body::Move(_))));
+            player.has_joined = self.greet(stage, id, true, !is_move)?;
+            self.record.put_player(id, &player);
         }
-        self.count(event, Duration::from_millis(time_ms));
-        if self.is_stranger(player) {
-            self.record.players.entry(player).or_default();
-            self.greet(host, player, true)?;
+        let Some((turn, body)) = content else { return Ok(()) };
+        if turn.is_some_and(|it| !it.is_next_after(player.turns.last())) {
+            return Ok(());
         }
-        if let Some((turn, body)) = content
-            && turn.is_none_or(|turn| self.record.players.entry(player).or_default().admit(turn))
-        {
-            let outcome = match body {
-                Body::Move(json) => self.play(host, event, json)?,
-                Body::Account(proof, certificate) => {
-                    let certificate = certificate.filter(|_| self.record.is_second_edition);
-                    self.name(host, player, certificate.as_deref(), Some(&proof))?
+        let outcome = match body {
+            Body::Move(json) => {
+                let ran = match stage.world.presence && !player.has_joined {
+                    true => None,
+                    false => self.run(stage, Rule::Move(&json), (Some(id), Some(id)), Grant::Offered(0))?,
+                };
+                if let (None, Some(turn)) = (&ran, turn) {
+                    return Ok(stage.notes.push(Note::Deferred(id, turn.number)));
                 }
-                Body::NoAccount(certificate) if self.record.is_second_edition => {
-                    self.name(host, player, Some(&certificate), None)?
-                }
-                Body::NoAccount(_) | Body::Ban(_) => {
-                    self.play(host, event, event.payload.clone())?
-                }
-                Body::Activation(version, signature) => self.activate(host, version, &signature)?,
-            };
-            if let (Some(_), Outcome::Illegal(reason)) = (turn, outcome) {
-                self.record.players.entry(player).or_default().refuse(&reason);
+                self.conclude_move(stage, event, json, ran)
             }
-        }
-        // With a snapshot of the new version, newcomers need the old rules no more.
-        self.take_snapshot(host, self.record.version != version)
-    }
-
-    fn play(
-        &mut self,
-        host: &mut dyn Host,
-        event: &Event,
-        json: Bytes,
-    ) -> Result<Outcome, GameError> {
-        let at = self.occasion(Some(event.id.broadcaster));
-        let (position, account, before_told) = (at.position, at.account.clone(), self.news.len());
-        let outcome = match self.run(host, at, &Call::Move(json.clone()))? {
-            None => Outcome::Taken,
-            Some(Refusal::Failed(_)) => Outcome::Illegal("the rules failed on this move".into()),
-            Some(refusal) => {
-                let reason = refusal.to_string();
-                Outcome::Illegal(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
-            }
+            Body::Account(proof, Some(it)) => self.name(stage, id, &it, Some(&proof))?,
+            Body::NoAccount(certificate) => self.name(stage, id, &certificate, None)?,
+            _ => Outcome::Illegal("an earlier release made that; activate a module instead".into()),
         };
-        let news =
-            News::Move { position, event: event.id, account, json, outcome: outcome.clone() };
-        self.news.insert(before_told, news);
-        Ok(outcome)
-    }
-
-    pub fn greet(
-        &mut self,
-        host: &mut dyn Host,
-        player: PeerId,
-        joined: bool,
-    ) -> Result<(), GameError> {
-        self.news.push_back(News::Presence { account: self.record.account(player), joined });
-        let call = if joined { Call::Joined } else { Call::Left };
-        self.run(host, self.occasion(Some(player)), &call).map(drop)
-    }
-
-    /// A migration that fails stops the game. Were it skipped, a mended game would replay this differently.
-    fn activate(
-        &mut self,
-        host: &mut dyn Host,
-        version: u32,
-        signature: &Signature,
-    ) -> Result<Outcome, GameError> {
-        if version <= self.record.version {
-            let present = self.record.version;
-            return Ok(Outcome::Illegal(format!("the world plays by version {present} already")));
-        } else if !self.world.owner.signed(&activation_text(&self.world, version), signature) {
-            return Ok(Outcome::Illegal("only the world's owner can activate a version".into()));
-        }
-        require(host, version)?;
-        // A migration must see, and leave, what a game that starts from a snapshot would have.
-        let reload = |host: &mut dyn Host, version| {
-            host.snapshot()?.map_or(Ok(()), |saved| host.load(version, Some(&saved)))
-        };
-        reload(host, self.record.version)?;
-        while self.record.version < version {
-            self.record.version += 1;
-            if let Some(why) = self.run(host, self.occasion(None), &Call::Migrate)? {
-                return Err(migration_failed(self.record.version, &why));
+        if let Some(turn) = turn {
+            player.turns.admit(turn);
+            if let Outcome::Illegal(reason) = outcome {
+                player.turns.refuse(&reason);
             }
-            reload(host, self.record.version)?;
-        }
-        self.news.push_back(News::Patched(version));
-        Ok(Outcome::Taken)
-    }
-
-    pub fn occasion(&self, player: Option<PeerId>) -> Occasion {
-        let mut at =
-            Occasion::new(None, Duration::from_millis(self.record.time_ms), self.record.position);
-        if let Some(player) = player {
-            (at.player, at.account) = (player, self.record.account(player));
-        }
-        at
-    }
-
-    fn run(
-        &mut self,
-        host: &mut dyn Host,
-        mut at: Occasion,
-        call: &Call,
-    ) -> Result<Option<Refusal>, GameError> {
-        let refusal = host.run(&mut at, call)?;
-        if refusal.is_none() {
-            for (wish, json) in at.timers {
-                let is_showdown = wish.showdown.is_some();
-                let id = self.record.set_timer(wish, json);
-                self.open(id);
-                self.began
-                    .extend((is_showdown && self.topic.is_some()).then_some((id, self.passed)));
-            }
-            self.news.extend(at.told.iter().map(|it| News::Told(it.get().to_owned().into())));
-        }
-        Ok(refusal)
-    }
-
-    fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
-        if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
-            match host.snapshot()? {
-                Ok(saved) => self.snapshot = Some(self.record.snapshot(&saved)),
-                Err(unsavable) => {
-                    self.record.snapshot(&unsavable.bytes);
-                    self.news.push_back(News::Unsaved(unsavable.why));
-                }
-            }
+            self.record.put_player(id, &player);
         }
         Ok(())
     }
+
+    /// Tells of a move, and returns the outcome to store.
+    fn conclude_move(&mut self, stage: &mut Stage, event: &Event, json: Bytes, ran: Option<Ran>) -> Outcome {
+        let illegal = |it: &str| Outcome::Illegal(it[..it.floor_char_boundary(MAX_REASON_BYTES)].into());
+        let stored = match ran.as_ref().map(|it| &it.verdict) {
+            None => illegal("the world has no steps to spare for this move now; make it again"),
+            Some(Verdict::Taken) => Outcome::Taken,
+            Some(Verdict::Refused(reason)) => illegal(reason),
+            Some(Verdict::Malformed) => illegal("that is not a move of this game"),
+            Some(Verdict::Failed(..)) => illegal(FAILED),
+        };
+        let outcome = match ran.as_ref().map(|it| &it.verdict) {
+            Some(Verdict::Failed(_, words)) => Outcome::Illegal(format!("{FAILED}: {words}")),
+            _ => stored.clone(),
+        };
+        let (position, player) = (event.position, event.id.broadcaster);
+        let account = self.record.account(player);
+        self.tell(stage, News::Move { position, event: event.id, account, json, outcome });
+        ran.into_iter().for_each(|it| _ = self.conclude(stage, it, Some(player)));
+        stored
+    }
+
+    /// Runs `joined` or `left`. Returns false if that was short of steps, which it never is if it `must` run.
+    pub fn greet(&mut self, stage: &mut Stage, player: PeerId, joined: bool, must: bool) -> Result<bool, Halt> {
+        let (rule, name) = if joined { (Rule::Joined, "`joined`") } else { (Rule::Left, "`left`") };
+        let terms = if must { Grant::Whole } else { Grant::Offered(0) };
+        let Some(ran) = self.run(stage, rule, (Some(player), Some(player)), terms)? else { return Ok(false) };
+        self.tell(stage, News::Presence { account: self.record.account(player), joined });
+        self.conclude_unasked(stage, ran, Some(player), name);
+        Ok(true)
+    }
+
+    fn offer(&mut self, sponsor: Option<PeerId>) -> Offer {
+        let Self { head: Head { pools, time_ms, .. }, record, .. } = self;
+        pools.offer(*time_ms, || Some(record.credit(sponsor?, *time_ms).steps))
+    }
+
+    /// Takes the steps of work that is never put off.
+    pub fn charge(&mut self, sponsor: Option<PeerId>, steps: u64) {
+        let offer = self.offer(sponsor);
+        self.pay(offer, sponsor, steps);
+    }
+
+    fn pay(&mut self, offer: Offer, sponsor: Option<PeerId>, steps: u64) {
+        if let (own @ 1.., Some(player)) = (self.head.pools.charge(offer, steps), sponsor) {
+            self.record.spend(player, self.head.time_ms, own);
+        }
+    }
+
+    /// Runs a rule within its sponsor's allowance. With `None` it was short of steps, and has changed nothing.
+    fn run(
+        &mut self,
+        stage: &mut Stage,
+        rule: Rule,
+        (player, sponsor): (Option<PeerId>, Option<PeerId>),
+        terms: Grant,
+    ) -> Result<Option<Ran>, Halt> {
+        let offer = self.offer(sponsor);
+        let (steps, prepaid, is_whole) = match terms {
+            Grant::Whole => (Limits::RULE.steps, 0, true),
+            Grant::Offered(prepaid) => (offer.steps().saturating_sub(RULE_STEPS), prepaid, offer.is_whole()),
+        };
+        if steps == 0 {
+            return Ok(None);
+        }
+        let ran = self.call(stage, rule, player, Limits { steps: steps + prepaid, ..Limits::RULE })?;
+        self.pay(offer, sponsor, RULE_STEPS + ran.steps.saturating_sub(prepaid));
+        let is_short = !is_whole && matches!(ran.verdict, Verdict::Failed(Failure::Steps, _));
+        Ok((!is_short).then_some(ran))
+    }
+
+    fn call(&mut self, stage: &mut Stage, rule: Rule, player: Option<PeerId>, limits: Limits) -> Result<Ran, Halt> {
+        let (account, Head { time_ms, position, .. }) = (player.map(|it| self.record.account(it)), self.head);
+        let call = Call { rule, player: player.zip(account.as_deref()), time_ms, position, topic: self.topic.as_ref() };
+        Ok(stage.library.get(self.module())?.run(&mut self.state, &call, limits)?)
+    }
+
+    /// Sets a rule's timers and tells its news, or else returns why it was not taken.
+    fn conclude(&mut self, stage: &mut Stage, ran: Ran, sponsor: Option<PeerId>) -> Result<(), String> {
+        stage.notes.extend(ran.log.into_iter().map(|it| Note::News(News::Logged(it), None)));
+        match ran.verdict {
+            Verdict::Taken => {}
+            Verdict::Refused(words) | Verdict::Failed(_, words) => return Err(words),
+            Verdict::Malformed => return Err("the rules do not know that call".into()),
+        }
+        ran.timers.into_iter().for_each(|it| self.set_timer(stage.world, it, sponsor));
+        ran.told.into_iter().for_each(|it| self.tell(stage, News::Told(crate::bytes_of(it))));
+        Ok(())
+    }
+
+    /// The same for a rule that has no outcome, so that only news can tell of its failure.
+    fn conclude_unasked(&mut self, stage: &mut Stage, ran: Ran, sponsor: Option<PeerId>, name: &str) {
+        let is_refused = matches!(ran.verdict, Verdict::Refused(_));
+        if let (Err(words), false) = (self.conclude(stage, ran, sponsor), is_refused) {
+            self.tell(stage, News::Failed(format!("{name} failed: {words}")));
+        }
+    }
+
+    fn set_timer(&mut self, world: &World, timer: murmuration_module::Timer, sponsor: Option<PeerId>) {
+        let (serial, ends_showdown) = (self.head.timers_set, timer.showdown.is_some());
+        let mut time_ms = self.head.time_ms.saturating_add(timer.after_ms.max(1));
+        self.head.timers_set += 1;
+        if let Some(it) = timer.showdown {
+            let commit_by = Duration::from_millis(time_ms);
+            time_ms = time_ms.saturating_add(it.reveal_ms.max(1));
+            let (reveal_by, players) = (Duration::from_millis(time_ms), it.players.into_iter().map(PeerId).collect());
+            let terms = Showdown { name: it.name, after: self.head.position, commit_by, reveal_by, players };
+            self.record.open_showdown(serial, Tally::new(&world.id(), terms), |it| it.to_string());
+        }
+        let timer = Timer { json: crate::bytes_of(timer.call), sponsor, delays: 0, ends_showdown };
+        self.record.put_timer((time_ms, serial), &timer);
+    }
+
+    fn tell(&mut self, stage: &mut Stage, news: News) {
+        self.head.cursor = self.head.cursor.next(self.head.position, self.head.time_ms, &news);
+        stage.notes.push(Note::News(news, Some(self.head.cursor)));
+    }
 }
 
-pub(crate) fn migration_failed(version: u32, why: &Refusal) -> GameError {
-    GameError::Broken(format!("failed to migrate its state to version {version}: {why}"))
+/// How many steps a rule gets.
+enum Grant {
+    /// What the pools offer, and so many more that have been paid for.
+    Offered(u64),
+    /// As many as any rule may have, whatever the pools hold.
+    Whole,
 }

@@ -27,14 +27,12 @@ const RUNS_WITH_OUTCOMES: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Turns {
-    latest: Outcomes,
-    /// Only snapshots of the second edition have this.
-    #[serde(skip)]
+    pub latest: Outcomes,
     pub runs: Runs,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Outcomes {
+pub(crate) struct Outcomes {
     last: u64,
     /// Each turn from this one to the last was taken, unless it is among the `refused`.
     known_from: u64,
@@ -207,7 +205,7 @@ mod tests {
                 assert!(turns.admit(turn(number, 0, 1)));
                 turns.refuse(&"x".repeat(200));
             }
-            assert!(postcard::to_stdvec(&(&turns, &turns.runs)).unwrap().len() < 20_000);
+            assert!(postcard::to_stdvec(&turns).unwrap().len() < 20_000);
             assert!((1..=last).all(|it| turns.fate(it) != Fate::Settled(it, Outcome::Taken)));
             if step == 1 {
                 let old = last - WINDOW as u64;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use murmuration_chain::types::{PeerId, Position};
 use serde::{Deserialize, Serialize};
 
-pub use self::tally::Tally;
+pub use self::tally::{Stake, Tally};
 
 /// The largest value that a player can commit to.
 pub const MAX_SHOWDOWN_VALUE_BYTES: usize = 1000;

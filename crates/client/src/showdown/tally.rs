@@ -33,6 +33,10 @@ struct Commitment {
     ciphertext: Vec<u8>,
 }
 
+/// One player's part of a [`Tally`], for those who store each by itself.
+#[derive(Serialize, Deserialize)]
+pub struct Stake(Result<(Hash, Option<Bytes>), Commitment>);
+
 #[derive(Serialize, Deserialize)]
 pub struct Tally {
     pub terms: Showdown,
@@ -48,6 +52,27 @@ impl Tally {
         let Showdown { name, after, commit_by, reveal_by, players } = &terms;
         let id = hash("murmuration showdown", &(world, name, after, commit_by, reveal_by, players));
         Self { terms, id, unopened: BTreeMap::new(), opened: BTreeMap::new() }
+    }
+
+    /// The tally with this ID, as far as some of its players go.
+    pub fn of_stakes(
+        terms: Showdown,
+        id: Hash,
+        stakes: impl IntoIterator<Item = (PeerId, Stake)>,
+    ) -> Self {
+        let mut tally = Self { terms, id, unopened: BTreeMap::new(), opened: BTreeMap::new() };
+        for (author, Stake(stake)) in stakes {
+            match stake {
+                Ok(opened) => drop(tally.opened.insert(author, opened)),
+                Err(commitment) => drop(tally.unopened.insert(author, commitment)),
+            }
+        }
+        tally
+    }
+
+    pub fn into_stakes(self) -> impl Iterator<Item = (PeerId, Stake)> {
+        let opened = self.opened.into_iter().map(|(author, it)| (author, Stake(Ok(it))));
+        opened.chain(self.unopened.into_iter().map(|(author, it)| (author, Stake(Err(it)))))
     }
 
     fn key(&self, secret: &Hash, nonce: [u8; 16]) -> Hash {

@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 const MAX_DEPTH: usize = 32;
 
 /// Bytes from any peer, if they are JSON with finite numbers, whole characters and little nesting.
-pub(super) fn vetted(json: &[u8]) -> Option<&RawValue> {
+pub(crate) fn vetted(json: &[u8]) -> Option<&RawValue> {
     Levels(MAX_DEPTH).deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()?;
     serde_json::from_slice(json).ok()
 }

@@ -1,0 +1,116 @@
+//! How many steps rules may take in a stretch of world time. `docs/rules.md` says what follows from this.
+//!
+//! Every rule draws on the *common* pool. What that does not offer comes from the *reserve*, as far as the account
+//! has *credit* of its own, or from the *world's* pool if no player has set the rule off. A pool that is under half
+//! full offers each rule only a small part of what it has, so it takes a flood of events to starve a cheap one.
+//! Journal 4401 has the reasons for the numbers.
+
+use murmuration_module::Limits;
+use serde::{Deserialize, Serialize};
+
+/// The steps that each pool gains in a millisecond: the common one, the reserve and the world's.
+const RATES: [u64; 3] = [700_000, 200_000, 100_000];
+/// A pool holds what it gains in this time, and at least enough for four whole rules.
+const FULL_AFTER_MS: u64 = 2_000;
+/// A low pool offers one part in so many.
+const RATIONS: u64 = 256;
+/// An account's credit gains so many steps in a millisecond, up to one whole rule.
+const CREDIT_RATE: u64 = 1_000;
+/// Each topic has its own pools, since a client sees no others. They share the rates among this many at most.
+const MOST_SHARES: u64 = 16;
+
+/// The layer's own work around a rule. One that is offered no more than this is not begun.
+pub(crate) const RULE_STEPS: u64 = 10_000;
+/// Checking one signature.
+pub(crate) const SIGNATURE_STEPS: u64 = 200_000;
+/// Reading one byte of a showdown's result, which its bidder pays for in advance.
+pub(crate) const RESULT_BYTE_STEPS: u64 = 100;
+const WHOLE: u64 = Limits::RULE.steps + RULE_STEPS;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pools {
+    shares: u64,
+    /// What each lacks of being full, as of `at_ms`.
+    spent: [u64; 3],
+    at_ms: u64,
+}
+
+/// An account's own allowance. A new key has none, since keys may be free.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Credit {
+    pub steps: u64,
+    pub at_ms: u64,
+}
+
+/// What one rule may take from the common pool, and then from a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    common: u64,
+    second: (usize, u64),
+}
+
+impl Credit {
+    pub fn at(self, now_ms: u64) -> Self {
+        let gained = now_ms.saturating_sub(self.at_ms).saturating_mul(CREDIT_RATE);
+        Self { steps: self.steps.saturating_add(gained).min(WHOLE), at_ms: now_ms }
+    }
+}
+
+impl Offer {
+    pub fn steps(self) -> u64 {
+        self.common + self.second.1
+    }
+
+    /// Whether a rule that runs out of these steps would have failed anyway.
+    pub fn is_whole(self) -> bool {
+        self.steps() == WHOLE
+    }
+}
+
+impl Pools {
+    pub fn new(topics: usize) -> Self {
+        Self { shares: (topics as u64).clamp(1, MOST_SHARES), spent: [0; 3], at_ms: 0 }
+    }
+
+    /// Whether these could be any world's. A snapshot may be anyone's work.
+    pub fn is_sound(&self) -> bool {
+        (1..=MOST_SHARES).contains(&self.shares) && (0..3).all(|it| self.spent[it] <= self.size(it))
+    }
+
+    pub fn fill(&mut self) {
+        self.spent = [0; 3];
+    }
+
+    fn size(&self, pool: usize) -> u64 {
+        (RATES[pool] / self.shares * FULL_AFTER_MS).max(4 * WHOLE)
+    }
+
+    fn ration(&self, pool: usize) -> u64 {
+        let level = self.size(pool) - self.spent[pool];
+        level.saturating_sub(self.size(pool) / 2).max(level / RATIONS)
+    }
+
+    /// `credit` gives the account's, or none for a rule of the world's. It is asked only if it matters.
+    pub fn offer(&mut self, now_ms: u64, credit: impl FnOnce() -> Option<u64>) -> Offer {
+        let passed = now_ms.saturating_sub(self.at_ms);
+        for (spent, rate) in self.spent.iter_mut().zip(RATES) {
+            *spent = spent.saturating_sub(passed.saturating_mul(rate / self.shares));
+        }
+        self.at_ms += passed;
+        let common = self.ration(0).min(WHOLE);
+        let (pool, most) = match (common < WHOLE).then(credit) {
+            None => (1, 0),
+            Some(Some(credit)) => (1, credit),
+            Some(None) => (2, WHOLE),
+        };
+        Offer { common, second: (pool, self.ration(pool).min(most).min(WHOLE - common)) }
+    }
+
+    /// Returns what the account's credit must pay. Steps beyond the offer fall to the common pool.
+    pub fn charge(&mut self, Offer { common, second: (pool, most) }: Offer, steps: u64) -> u64 {
+        let second = steps.saturating_sub(common).min(most);
+        self.spent[pool] += second;
+        self.spent[0] = (self.spent[0] + steps - second).min(self.size(0));
+        if pool == 1 { second } else { 0 }
+    }
+}

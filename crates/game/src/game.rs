@@ -1,0 +1,285 @@
+//! A world's whole game: a replica for each of its topics, or else one. It decides when a snapshot is due.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use murmuration_chain::topics::Sections;
+use murmuration_chain::types::{Position, Topic};
+use murmuration_client::{Delivery, Item};
+use murmuration_module::{Manifest, ModuleId, State, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::activation::Terms;
+use crate::library::Halt;
+use crate::record::{Record, pack};
+use crate::replica::{Head, Replica, Stage};
+use crate::{inherit, millis};
+
+const PREFIX: &[u8] = b"murmuration rules 1\n";
+/// A busy world takes its snapshots at multiples of this position.
+pub const SNAPSHOT_STEP: u64 = 500;
+/// A slow world takes one after this long, for each MiB of state. A guess: it bounds the wait of a peer
+/// that needs the next snapshot.
+const SNAPSHOT_MS_PER_MIB: u64 = 60_000;
+/// About what the log takes for an event besides its payload.
+const EVENT_BYTES: u64 = 64;
+/// The activation of all a game's topics must fit in what a peer may publish at once.
+const MAX_TOPICS: usize = 1024;
+
+/// A clone shares all its replicas.
+#[derive(Clone)]
+pub(crate) struct Game {
+    /// In the order of their topics.
+    pub replicas: Vec<Arc<Replica>>,
+    pub clock: Clock,
+    /// The time of the last position or timer.
+    pub time_ms: u64,
+    /// No timer is earlier.
+    quiet_until_ms: u64,
+    last_snapshot: LastSnapshot,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    pub position: Position,
+    /// That position's time.
+    pub time_ms: u64,
+    /// The position of the last activation that took effect at an earlier one. Games may differ in what they had
+    /// before it, so they take no snapshot until there, and compare none.
+    pub rescued_at: Position,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LastSnapshot {
+    time_ms: u64,
+    bytes: u64,
+    log_bytes_since: u64,
+}
+
+/// What a game has done with an item.
+pub(crate) enum Progress {
+    /// It has fired a timer that comes first, and must be given the item again.
+    Fired,
+    Applied { is_snapshot_due: bool },
+    /// Nothing, since this is an activation that takes effect at an earlier position.
+    Rescue(Terms),
+}
+
+/// The topics that a manifest lists, in order, or `None` alone.
+pub(crate) fn topics_of(manifest: &Manifest) -> Result<Vec<Option<Topic>>, String> {
+    let parse = |it: &String| it.parse().map(Some).map_err(|why| format!("the topic {it:?}: {why}"));
+    let topics: BTreeSet<_> = manifest.topics.iter().map(parse).collect::<Result<_, _>>()?;
+    if topics.len() > MAX_TOPICS || topics.len() < manifest.topics.len() {
+        return Err(format!("a game has at most {MAX_TOPICS} topics, and each once"));
+    }
+    Ok(if topics.is_empty() { vec![None] } else { topics.into_iter().collect() })
+}
+
+/// A snapshot's part for each topic, or else the whole.
+pub(crate) fn sections_of(snapshot: &Bytes) -> Vec<(Option<Topic>, Bytes)> {
+    let Sections { topics, rest } = Sections::split(snapshot);
+    let rest = topics.is_empty().then_some((None, rest));
+    topics.into_iter().map(|(topic, it)| (Some(topic), it)).chain(rest).collect()
+}
+
+impl Stage<'_> {
+    /// Works on a replica. Unless it is the player's, its news is dropped.
+    fn on<T>(&mut self, replica: &mut Arc<Replica>, work: impl FnOnce(&mut Replica, &mut Self) -> T) -> T {
+        let (replica, before) = (Arc::make_mut(replica), self.notes.len());
+        let result = work(replica, self);
+        if self.topic.is_some() && replica.topic.as_ref() != self.topic {
+            self.notes.truncate(before);
+        }
+        result
+    }
+}
+
+impl Game {
+    fn new(replicas: Vec<Arc<Replica>>, clock: Clock) -> Self {
+        let last_snapshot = LastSnapshot::default();
+        let mut game = Self { replicas, clock, time_ms: clock.time_ms, quiet_until_ms: 0, last_snapshot };
+        game.note_snapshot();
+        game
+    }
+
+    /// The game at the world's beginning or, from a snapshot of `native` rules, at that. With `only`, it has no other
+    /// topic. The inner error is one that every machine finds.
+    pub fn begin(
+        stage: &mut Stage,
+        module: ModuleId,
+        native: Option<&Bytes>,
+        only: Option<&Topic>,
+    ) -> Result<Result<Self, String>, Halt> {
+        let manifest = stage.library.judge(module)?.map(|it| it.module.manifest().clone());
+        let blank = manifest.and_then(|manifest| {
+            let topics = topics_of(&manifest)?.into_iter().filter(|it| only.is_none() || it.as_ref() == only);
+            Ok(Vec::from_iter(topics.map(|it| Replica::new(it, module, &manifest))))
+        });
+        let first = blank.and_then(|blank| match native {
+            Some(snapshot) => inherit::read(snapshot, blank),
+            None => Ok((Clock::default(), blank.into_iter().map(|it| (it, None)).collect())),
+        });
+        let (clock, first) = match first {
+            Ok(first) => first,
+            Err(why) => return Ok(Err(why)),
+        };
+        let (mut replicas, before) = (Vec::new(), stage.notes.len());
+        for (replica, bytes) in first {
+            let mut replica = Arc::new(replica);
+            let begun = stage.on(&mut replica, |it, stage| match native {
+                Some(_) => it.migrate(stage, module, bytes.as_ref()),
+                None => it.start(stage),
+            });
+            if !matches!(begun, Ok(Ok(()))) {
+                stage.notes.truncate(before);
+            }
+            if let Err(why) = begun? {
+                return Ok(Err(why));
+            }
+            replicas.push(replica);
+        }
+        Ok(Ok(Self::new(replicas, clock)))
+    }
+
+    pub fn replica(&self, topic: Option<&Topic>) -> Option<&Arc<Replica>> {
+        self.place_of(topic).map(|it| &self.replicas[it])
+    }
+
+    /// A game with no topics takes every event.
+    fn place_of(&self, topic: Option<&Topic>) -> Option<usize> {
+        let found = self.replicas.binary_search_by_key(&topic, |it| it.topic.as_ref()).ok();
+        found.or(self.replicas.first()?.topic.is_none().then_some(0))
+    }
+
+    /// The serial number of the last activation in any topic.
+    pub fn activation(&self) -> u64 {
+        self.replicas.iter().map(|it| it.head.activation).max().unwrap_or_default()
+    }
+
+    /// Has every topic take an activation now.
+    pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
+        _ = stage.library.judge(terms.module())?;
+        self.replicas.iter().try_for_each(|it| stage.library.get(it.module()).map(drop))?;
+        self.quiet_until_ms = 0;
+        let time_ms = self.clock.time_ms;
+        self.replicas.iter_mut().try_for_each(|replica| {
+            stage.on(replica, |it, stage| {
+                it.head.time_ms = time_ms;
+                it.activate(stage, terms)
+            })
+        })
+    }
+
+    /// Fires the next timer, if that comes before whatever happens at `time_ms`.
+    pub fn fire(&mut self, stage: &mut Stage, time_ms: u64) -> Result<bool, Halt> {
+        if time_ms < self.quiet_until_ms {
+            return Ok(false);
+        }
+        let timers = self.replicas.iter().zip(0..).filter_map(|(it, place)| Some((it.record.next_timer()?, place)));
+        let next = timers.min();
+        self.quiet_until_ms = next.map_or(u64::MAX, |it| it.0.0);
+        let Some((id, place)) = next.filter(|it| it.0.0 <= time_ms) else { return Ok(false) };
+        stage.library.get(self.replicas[place].module())?;
+        self.time_ms = self.time_ms.max(id.0);
+        stage.on(&mut self.replicas[place], |it, stage| it.fire(stage, id)).map(|()| true)
+    }
+
+    /// Fires one timer, or else applies the item.
+    pub fn step(&mut self, stage: &mut Stage, item: &Item) -> Result<Progress, Halt> {
+        let time_ms = millis(item.time);
+        if self.fire(stage, time_ms)? {
+            return Ok(Progress::Fired);
+        }
+        let (position, topic, payload) = match &item.delivery {
+            Delivery::Event(it) => (it.position, it.topic.as_ref(), &it.payload),
+            Delivery::Presence(it) => (it.position, None, &Bytes::new()),
+            _ => return Ok(Progress::Applied { is_snapshot_due: false }),
+        };
+        let mut is_patched = false;
+        if let Some(place) = self.place_of(topic) {
+            let replica = &mut self.replicas[place];
+            let terms = Terms::in_event(stage.world, payload, replica.head.activation);
+            if let Some(terms) = terms.filter(|it| it.base.is_some()) {
+                if terms.serial > self.activation() {
+                    return Ok(Progress::Rescue(terms));
+                }
+            }
+            let (replica, terms) = (&mut self.replicas[place], terms.filter(|it| it.base.is_none()));
+            stage.library.get(replica.module())?;
+            terms.map(|it| stage.library.judge(it.module())).transpose()?;
+            let timers_set = replica.head.timers_set;
+            stage.on(replica, |it, stage| {
+                it.pass(position, time_ms, item.place.history.map_or(0, |it| it.0.into()));
+                match (&item.delivery, terms) {
+                    (_, Some(terms)) => it.activate(stage, terms),
+                    (Delivery::Event(event), _) => it.event(stage, event),
+                    (Delivery::Presence(presence), _) => it.presence(stage, presence.peer, presence.joined),
+                    _ => unreachable!("no other item has a position"),
+                }
+            })?;
+            if replica.head.timers_set != timers_set {
+                let next = replica.record.next_timer().map_or(u64::MAX, |it| it.0);
+                self.quiet_until_ms = self.quiet_until_ms.min(next);
+            }
+            is_patched = terms.is_some_and(|terms| self.replicas.iter().all(|it| it.head.activation == terms.serial));
+        }
+        (self.clock.position, self.clock.time_ms, self.time_ms) = (position, time_ms, time_ms);
+        self.last_snapshot.log_bytes_since += EVENT_BYTES + payload.len() as u64;
+        // With a snapshot of the new version, newcomers need the old module no more.
+        let is_snapshot_due = position == self.clock.rescued_at
+            || (position > self.clock.rescued_at && (is_patched || self.is_snapshot_due()));
+        if is_snapshot_due {
+            self.note_snapshot();
+        }
+        Ok(Progress::Applied { is_snapshot_due })
+    }
+
+    /// A snapshot is due once the log has grown by as much as the last one took. So snapshots cost each move
+    /// the same, however large the state is.
+    fn is_snapshot_due(&self) -> bool {
+        let LastSnapshot { time_ms, bytes, log_bytes_since } = self.last_snapshot;
+        (self.clock.position.0.is_multiple_of(SNAPSHOT_STEP) && log_bytes_since >= bytes)
+            || self.clock.time_ms.saturating_sub(time_ms) >= SNAPSHOT_MS_PER_MIB * (bytes >> 20).max(1)
+    }
+
+    fn note_snapshot(&mut self) {
+        let bytes: u64 = self.replicas.iter().map(|it| it.record.0.bytes() + it.state.store().bytes()).sum();
+        // Rounded up, so that a game that has drifted a little still takes its snapshots where the others do.
+        let bytes = bytes.next_power_of_two();
+        self.last_snapshot = LastSnapshot { time_ms: self.clock.time_ms, bytes, log_bytes_since: 0 };
+    }
+
+    /// Its snapshot. This takes as long as the state is large, so a member does it on another thread.
+    pub fn encode(&self) -> Bytes {
+        let section = |it: &Replica| {
+            let (record, state) = (it.record.0.encode(), it.state.encode());
+            Bytes::from([PREFIX, &pack(&(self.clock, &it.head, record.len())), &record, &state].concat())
+        };
+        match &self.replicas[..] {
+            [only] if only.topic.is_none() => section(only),
+            all => {
+                let topics = all.iter().filter_map(|it| Some((it.topic.clone()?, section(it))));
+                Sections { topics: topics.collect(), rest: Bytes::new() }.join()
+            }
+        }
+    }
+
+    /// Whether a game with a module has made this snapshot, and not one with native rules or another program.
+    pub fn has_made(snapshot: &Bytes) -> bool {
+        sections_of(snapshot).iter().all(|it| it.1.starts_with(PREFIX))
+    }
+
+    pub fn decode(snapshot: &Bytes) -> Option<Self> {
+        let (mut clock, mut replicas) = (Clock::default(), Vec::new());
+        for (topic, section) in sections_of(snapshot) {
+            let (head, length, rest): (Head, usize, _);
+            ((clock, head, length), rest) = postcard::take_from_bytes(section.strip_prefix(PREFIX)?).ok()?;
+            let (record, state) = rest.split_at_checked(length)?;
+            let (record, state) = (Record(Store::decode(record).ok()?), State::decode(state).ok()?);
+            head.pools.is_sound().then_some(())?;
+            replicas.push(Arc::new(Replica { topic, head, record, state }));
+        }
+        Some(Self::new(replicas, clock))
+    }
+}

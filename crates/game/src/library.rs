@@ -1,0 +1,142 @@
+//! The modules that a game has loaded, and how one rule is called.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use murmuration_chain::types::{PeerId, Position, Topic};
+use murmuration_module::{
+    Instance, Limits, LoadError, MachineError, Module, ModuleId, Ran, State, Verdict,
+};
+use serde_json::value::RawValue;
+
+use crate::vetting::vetted;
+
+/// Validates, compiles and initialises a module's file, with this machine's engine.
+pub type Load = fn(&[u8]) -> Result<Module, LoadError>;
+
+/// Why a game cannot take its next step.
+#[derive(Debug)]
+pub(crate) enum Halt {
+    /// It can once the library has this module. Nothing has changed.
+    Needs(ModuleId),
+    /// It cannot on this machine, for this reason. The step may be half done.
+    Stuck(String),
+}
+
+impl From<MachineError> for Halt {
+    fn from(error: MachineError) -> Self {
+        Self::Stuck(error.to_string())
+    }
+}
+
+/// Which rule to run.
+#[derive(Clone, Copy)]
+pub(crate) enum Rule<'a> {
+    Start,
+    /// Bytes from any peer, which should be a move's JSON.
+    Move(&'a [u8]),
+    /// Its JSON, and the result of its showdown.
+    Timer(&'a [u8], Option<&'a RawValue>),
+    Joined,
+    Left,
+    /// From this version, and perhaps from a native game's bytes.
+    Migrate(u32, Option<&'a bytes::Bytes>),
+}
+
+/// All that a rule is told besides its state.
+pub(crate) struct Call<'a> {
+    pub rule: Rule<'a>,
+    /// Its key and its account.
+    pub player: Option<(PeerId, &'a str)>,
+    pub time_ms: u64,
+    pub position: Position,
+    pub topic: Option<&'a Topic>,
+}
+
+impl Call<'_> {
+    /// The module's input, unless a move or a timer is no JSON that every language reads alike.
+    fn input(&self) -> Option<Vec<u8>> {
+        let from;
+        let (name, call, revealed) = match self.rule {
+            Rule::Start => ("start", None, None),
+            Rule::Move(json) => ("move", Some(vetted(json)?), None),
+            Rule::Timer(json, revealed) => {
+                ("timer", Some(serde_json::from_slice(json).ok()?), revealed)
+            }
+            Rule::Joined => ("joined", None, None),
+            Rule::Left => ("left", None, None),
+            Rule::Migrate(version, _) => {
+                from = RawValue::from_string(format!(r#"{{"from":{version}}}"#)).ok()?;
+                ("migrate", Some(&*from), None)
+            }
+        };
+        let (key, account) = self.player.map_or((String::new(), ""), |it| (hex::encode(it.0.0), it.1));
+        let topic = self.topic.map(Topic::to_string);
+        let input = (name, call, account, key, self.time_ms, self.position.0, topic, revealed);
+        serde_json::to_vec(&input).ok()
+    }
+}
+
+/// A module, with an instance for one thread.
+pub(crate) struct Rules {
+    pub module: Arc<Module>,
+    instance: Option<Instance>,
+}
+
+impl Rules {
+    pub fn new(module: Arc<Module>) -> Self {
+        Self { module, instance: None }
+    }
+
+    pub fn run(&mut self, state: &mut State, call: &Call, limits: Limits) -> Result<Ran, MachineError> {
+        let Some(input) = call.input() else {
+            let (timers, told, log) = Default::default();
+            return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });
+        };
+        let mut instance = self.instance.take().map_or_else(|| self.module.instance(), Ok)?;
+        let ran = match call.rule {
+            Rule::Migrate(_, Some(bytes)) => instance.inherit(state, &input, bytes.clone(), limits),
+            _ => instance.run(state, &input, limits),
+        }?;
+        // A large rule's memory never shrinks.
+        self.instance = (limits.memory_bytes <= Limits::RULE.memory_bytes).then_some(instance);
+        Ok(ran)
+    }
+}
+
+pub(crate) struct Library {
+    load: Load,
+    modules: BTreeMap<ModuleId, Result<Rules, LoadError>>,
+}
+
+impl Library {
+    pub fn new(load: Load) -> Self {
+        Self { load, modules: BTreeMap::new() }
+    }
+
+    /// Compiles a module, which can take seconds.
+    pub fn add(&mut self, file: &[u8]) -> ModuleId {
+        let id = ModuleId::of(file);
+        if !self.modules.get(&id).is_some_and(Result::is_ok) {
+            self.modules.insert(id, (self.load)(file).map(|it| Rules::new(it.into())));
+        }
+        id
+    }
+
+    /// The module, or else why every machine refuses it.
+    pub fn judge(&mut self, id: ModuleId) -> Result<Result<&mut Rules, String>, Halt> {
+        match self.modules.get_mut(&id).ok_or(Halt::Needs(id))? {
+            Ok(rules) => Ok(Ok(rules)),
+            Err(error @ LoadError::Invalid(_)) => Ok(Err(error.to_string())),
+            Err(error) => Err(Halt::Stuck(error.to_string())),
+        }
+    }
+
+    pub fn get(&mut self, id: ModuleId) -> Result<&mut Rules, Halt> {
+        self.judge(id)?.map_err(Halt::Stuck)
+    }
+
+    pub fn retain(&mut self, is_needed: impl Fn(ModuleId) -> bool) {
+        self.modules.retain(|id, _| is_needed(*id));
+    }
+}
