@@ -1,0 +1,165 @@
+// Writes JSON, and throws for any value that would not come back from it.
+
+// The host takes no deeper value.
+enum { MAX_DEPTH = 100 };
+
+typedef struct {
+    // What the value is for, such as "the state".
+    const char *holder;
+    // A state's keys are sorted, so that its bytes do not depend on the order in which rules have set them.
+    bool sorts;
+    int depth, max_depth;
+    JSAtom path[MAX_DEPTH + 3];
+} Encoder;
+
+static JSClassID entries_class;
+
+static bool cannot_hold(Encoder *encoder, const char *what, const char *name) {
+    enum { SHOWN_KEYS = 6, KEY_BYTES = 25 };
+    char path[SHOWN_KEYS * KEY_BYTES + 8] = "", key[KEY_BYTES];
+    for (int it = 0; it < encoder->depth && it < SHOWN_KEYS; it++) {
+        strcat(path, it ? "." : " in ");
+        strcat(path, JS_AtomGetStr(js, key, sizeof key, encoder->path[it]));
+    }
+    JS_ThrowTypeError(js, "%s cannot hold %s%s%s; use plain objects, arrays, strings, finite numbers, booleans and null", encoder->holder, what, name, path);
+    return false;
+}
+
+static void encode_string(JSString *text) {
+    append_byte('"');
+    for (int at = 0; at < text->len;) {
+        enum { RUN = 256, LONGEST_ESCAPE = 6 };
+        char *out = reserve(RUN * LONGEST_ESCAPE + 1);
+        for (int end = min_int(at + RUN, text->len); at < end;) {
+            int point = text->is_wide_char ? string_getc(text, &at) : str8(text)[at++];
+            if (point == '"' || point == '\\') *out++ = '\\', *out++ = point;
+            else if (point >= ' ' && point < 0x80) *out++ = point;
+            else if (point == '\n') *out++ = '\\', *out++ = 'n';
+            else if (point < ' ' || is_surrogate(point)) out += sprintf(out, "\\u%04x", point);
+            else out += utf8_encode((uint8_t *)out, point);
+        }
+        scratch.length = out - scratch.bytes;
+    }
+    append_byte('"');
+}
+
+static void encode_as_text(JSValueConst value, bool is_quoted) {
+    JSValue text = JS_ToString(js, value);
+    JSString *it = JS_VALUE_GET_STRING(text);
+    is_quoted ? encode_string(it) : append(str8(it), it->len);
+    JS_FreeValue(js, text);
+}
+
+static bool is_symbol(JSAtom key) { return JS_AtomGetKind(js, key) != JS_ATOM_KIND_STRING; }
+
+static bool is_plain(JSValueConst value) {
+    if (!JS_IsObject(value)) return false;
+    JSObject *it = JS_VALUE_GET_OBJ(value), *base = it->shape->proto;
+    bool is_data = it->class_id == JS_CLASS_OBJECT || it->class_id == entries_class;
+    return is_data && (!base || base == JS_VALUE_GET_OBJ(js->class_proto[JS_CLASS_OBJECT]));
+}
+
+static int compare_keys(const void *left, const void *right, void *unused) {
+    JSAtom a = ((const JSPropertyEnum *)left)->atom, b = ((const JSPropertyEnum *)right)->atom;
+    bool is_a_index = __JS_AtomIsTaggedInt(a), is_b_index = __JS_AtomIsTaggedInt(b);
+    if (is_a_index || is_b_index) return is_a_index != is_b_index ? is_b_index - is_a_index : (a > b) - (a < b);
+    return js_string_compare(js->rt->atom_array[a], js->rt->atom_array[b]);
+}
+
+static bool list_keys(JSValueConst object, JSPropertyEnum **keys, uint32_t *count) {
+    return JS_GetOwnPropertyNames(js, keys, count, object, JS_GPN_STRING_MASK | JS_GPN_SYMBOL_MASK | JS_GPN_ENUM_ONLY) == 0;
+}
+
+static bool encode(Encoder *encoder, JSValueConst value);
+
+// Takes `value`.
+static bool encode_member(Encoder *encoder, JSAtom key, JSValue value) {
+    encoder->path[encoder->depth++] = key;
+    bool is_done = !JS_IsException(value) && (is_symbol(key) ? cannot_hold(encoder, "a symbol for a key", "") : encode(encoder, value));
+    encoder->depth--;
+    JS_FreeValue(js, value);
+    return is_done;
+}
+
+static bool encode_array(Encoder *encoder, JSValueConst array) {
+    JSShape *shape = JS_VALUE_GET_OBJ(array)->shape;
+    for (int it = 0; it < shape->prop_count; it++) {
+        JSShapeProperty *named = &get_shape_prop(shape)[it];
+        JSAtom key = named->atom;
+        // What `String.match` adds to its array is not meant to be stored.
+        bool is_of_match = key == JS_ATOM_index || key == JS_ATOM_input || key == JS_ATOM_groups || key == JS_ATOM_indices;
+        if (key && named->flags & JS_PROP_ENUMERABLE && !__JS_AtomIsTaggedInt(key) && !is_of_match) {
+            char name[ATOM_GET_STR_BUF_SIZE];
+            return cannot_hold(encoder, "an array with the key ", JS_AtomGetStr(js, name, sizeof name, key));
+        }
+    }
+    int64_t length;
+    if (JS_GetLength(js, array, &length)) return false;
+    append_byte('[');
+    for (uint32_t at = 0; at < length; at++) {
+        if (at) append_byte(',');
+        if (!encode_member(encoder, __JS_AtomFromUInt32(at), JS_GetPropertyUint32(js, array, at))) return false;
+    }
+    append_byte(']');
+    return true;
+}
+
+static bool encode_object(Encoder *encoder, JSValueConst object) {
+    JSPropertyEnum *keys;
+    uint32_t count;
+    if (!list_keys(object, &keys, &count)) return false;
+    for (uint32_t it = 1; encoder->sorts && it < count; it++) {
+        if (compare_keys(&keys[it - 1], &keys[it], NULL) < 0) continue;
+        rqsort(keys, count, sizeof *keys, compare_keys, NULL);
+        break;
+    }
+    append_byte('{');
+    bool is_done = true, is_first = true;
+    for (uint32_t it = 0; is_done && it < count; it++) {
+        JSValue value = JS_GetProperty(js, object, keys[it].atom);
+        if (JS_IsUndefined(value)) continue;
+        if (!is_first) append_byte(',');
+        is_first = false;
+        JSValue name = JS_AtomToString(js, keys[it].atom);
+        encode_string(JS_VALUE_GET_STRING(name));
+        JS_FreeValue(js, name);
+        append_byte(':');
+        is_done = encode_member(encoder, keys[it].atom, value);
+    }
+    append_byte('}');
+    JS_FreePropertyEnum(js, keys, count);
+    return is_done;
+}
+
+static bool encode_other_object(Encoder *encoder, JSValueConst value) {
+    if (JS_IsFunction(js, value)) return cannot_hold(encoder, "a function", "");
+    const char *name = JS_ToCString(js, JS_GetProperty(js, JS_GetProperty(js, value, JS_ATOM_constructor), JS_ATOM_name));
+    return cannot_hold(encoder, "an instance of ", name ? name : "a class");
+}
+
+// Appends the value's JSON to `scratch`, or throws and gives false.
+static bool encode(Encoder *encoder, JSValueConst value) {
+    switch (JS_VALUE_GET_NORM_TAG(value)) {
+    case JS_TAG_INT:
+        scratch.length += i32toa(reserve(12), JS_VALUE_GET_INT(value));
+        return true;
+    case JS_TAG_FLOAT64:
+        if (!isfinite(JS_VALUE_GET_FLOAT64(value))) return cannot_hold(encoder, JS_ToCString(js, value), "");
+    case JS_TAG_BOOL:
+    case JS_TAG_NULL:
+        return encode_as_text(value, false), true;
+    case JS_TAG_STRING:
+    case JS_TAG_STRING_ROPE:
+        return encode_as_text(value, true), true;
+    case JS_TAG_UNDEFINED:
+        return cannot_hold(encoder, "undefined, or a hole in an array,", "");
+    case JS_TAG_SYMBOL:
+        return cannot_hold(encoder, "a symbol", "");
+    case JS_TAG_OBJECT:
+        if (encoder->depth >= encoder->max_depth) return cannot_hold(encoder, "a value that contains itself, or nests too deeply,", "");
+        if (JS_VALUE_GET_OBJ(value)->class_id == JS_CLASS_ARRAY) return encode_array(encoder, value);
+        return is_plain(value) ? encode_object(encoder, value) : encode_other_object(encoder, value);
+    default:
+        return cannot_hold(encoder, "a BigInt", "");
+    }
+}

@@ -1,0 +1,79 @@
+//! Builds a game's JavaScript or TypeScript rules into a module, with no other tool.
+//!
+//! The module is one fixed build of QuickJS, with the game's files in a custom section. Those are compiled when a peer
+//! loads it, so load it once to find the mistakes that show only then, such as a move with no method.
+//!
+//! | File | Does |
+//! |---|---|
+//! | `imports.rs` | Finds the files that the game's file imports |
+//! | `translate.rs` | Checks one file's syntax, takes its types out, and notes where each line came from |
+//! | `section.rs` | Packs the files |
+//! | `prelude.ts` | Is what the rules import as `murmuration-peer`. It checks the game's class, and runs each rule |
+//! | `../quickjs` | Joins QuickJS to the host, and has the script that builds `quickjs.wasm` |
+
+mod imports;
+mod section;
+mod translate;
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use crate::imports::{Files, PRELUDE};
+use crate::section::Source;
+use crate::translate::translate;
+
+/// Why rules could not be built.
+#[derive(Debug, thiserror::Error)]
+pub enum BuildError {
+    /// A file cannot be read as UTF-8 text.
+    #[error("cannot read {}: {cause}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// A file has a mistake.
+    #[error("{}:{line}: {words}", path.display())]
+    Mistake {
+        /// The file.
+        path: PathBuf,
+        /// Its line, counted from 1.
+        line: usize,
+        /// What is wrong there.
+        words: String,
+    },
+}
+
+/// Builds the `.js` or `.ts` file at `path`, whose default export extends `Game`.
+///
+/// The same files give the same bytes, in any folder and with any line endings.
+pub fn build(path: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
+    let mut files = Files::new(path.as_ref())?;
+    let mut games = Vec::new();
+    while let Some((path, name)) = files.get(games.len()) {
+        let text = read(&path)?;
+        let resolve = &mut |wanted: &str| files.resolve(&path, wanted);
+        games.push(translate(&path, name, &text, resolve)?);
+    }
+    let game = serde_json::Value::from(games[0].name.as_str());
+    let entry = format!(
+        "import {{ $serve }} from {PRELUDE:?}; import * as game from {game}; $serve(game.default, {game});"
+    );
+    let ours = [Source { name: "<entry>".into(), code: entry, mappings: Vec::new() }, prelude()];
+    Ok(section::pack(ours.iter().chain(&games)))
+}
+
+/// It has no mappings, so no failure names a line of it.
+fn prelude() -> Source {
+    let text = include_str!("prelude.ts").replace("\r\n", "\n");
+    let source =
+        translate(Path::new("prelude.ts"), PRELUDE.into(), &text, &mut |it| Err(it.into()));
+    Source { mappings: Vec::new(), ..source.expect("the prelude is sound") }
+}
+
+fn read(path: &Path) -> Result<String, BuildError> {
+    let text =
+        fs::read_to_string(path).map_err(|cause| BuildError::Read { path: path.into(), cause })?;
+    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n"))
+}

@@ -1,0 +1,243 @@
+/** What a game's rules import, and the function that runs one rule on the host's state. */
+
+/** `quickjs/main.c` has these. */
+interface Host {
+  /** Names the function that gets each rule's input, and the tables, as an object's keys. */
+  serve(play: (...input: any[]) => void, tables: object): void;
+  /** The state, whose fields are read as they are touched. */
+  open(prototype: object): any;
+  /** Writes what has changed in that state. */
+  save(state: object): void;
+  /** The value's JSON. It throws if that would not give the value back. */
+  encode(value: unknown, holder: string): string;
+  say(kind: Say, text: string): void;
+  /** Such as "at market.ts:12", or nothing. */
+  thrownFrom(): string;
+  /** Whether a promise has a callback to run. */
+  hasJobs(): boolean;
+  /** Whether the old state is the bytes of a Rust game. */
+  hasInherited(): boolean;
+}
+
+const enum Say {
+  Manifest,
+  Refused,
+  Malformed,
+  Failed,
+  Timer,
+  Tell,
+  Log,
+}
+
+const globals = globalThis as any;
+const { serve, open, save, encode, say, thrownFrom, hasJobs, hasInherited } = globals.murmurationHost as Host;
+delete globals.murmurationHost;
+
+export class Illegal extends Error {}
+
+export class Game {
+  static moves: Record<string, readonly string[]> = {};
+  static tables: readonly string[] = [];
+  static topics: readonly string[] = [];
+  static version = 1;
+
+  start(_ctx: unknown): void {}
+  joined(_ctx: unknown): void {}
+  left(_ctx: unknown): void {}
+  migrate(_ctx: unknown, old: object, _from: number): void {
+    Object.assign(this, old);
+  }
+}
+
+const TYPES: Record<string, (it: unknown) => boolean> = {
+  integer: Number.isSafeInteger,
+  number: Number.isFinite,
+  string: (it) => typeof it === "string",
+  boolean: (it) => typeof it === "boolean",
+  any: () => true,
+};
+
+let game: typeof Game;
+/** The game's prototype. */
+let methods: any;
+/** For each move, a test of each argument. */
+const moves: Record<string, ((it: unknown) => boolean)[]> = {};
+
+const wellFormed = (text: unknown): string => (String(text) as any).toWellFormed();
+
+const unending = (rule: string): TypeError =>
+  new TypeError(`${rule} must run to its end at once, so it cannot be async or a generator; use \`ctx.after\` to go on later`);
+
+/** The game's method of that name. It calls no getter. */
+function method(name: string): any {
+  for (let it = methods; it !== Object.prototype; it = Object.getPrototypeOf(it)) {
+    const property = Object.getOwnPropertyDescriptor(it, name);
+    if (property) return typeof property.value === "function" ? property.value : undefined;
+  }
+}
+
+/** Only async functions and generators have such a tag. */
+function requireEnding(rule: string): void {
+  if (method(rule)?.[Symbol.toStringTag]) throw unending(rule);
+}
+
+function wholeMs(ms: number): number {
+  if (!(ms >= 0 && ms <= Number.MAX_SAFE_INTEGER)) throw new RangeError(`${ms} is no delay`);
+  return Math.floor(ms);
+}
+
+function setTimer(wish: object, rule: string, args: unknown[]): void {
+  if (typeof rule !== "string" || !method(rule)) throw new TypeError("a timer takes the name of a method of the game");
+  requireEnding(rule);
+  say(Say.Timer, `[${JSON.stringify(wish)},${encode([rule, ...args], "a timer")}]`);
+}
+
+function after(ms: number, rule: string, ...args: unknown[]): void {
+  setTimer({ after_ms: wholeMs(ms), showdown: null }, rule, args);
+}
+
+function showdown({ name, commitMs, revealMs, players = [] }: any, rule: string, ...args: unknown[]): void {
+  const areKeys = players.every((it: unknown) => typeof it === "string" && /^[0-9a-f]{64}$/.test(it));
+  if (!areKeys) throw new TypeError("a showdown's players are given by `ctx.player`");
+  setTimer({ after_ms: wholeMs(commitMs), showdown: { name: wellFormed(name), reveal_ms: wholeMs(revealMs), players } }, rule, args);
+}
+
+const tell = (news: unknown): void => say(Say.Tell, encode(news, "news"));
+
+function isMove(call: any): boolean {
+  const tests = Array.isArray(call) && typeof call[0] === "string" && moves[call[0]];
+  if (!tests || call.length !== tests.length + 1) return false;
+  for (let at = 0; at < tests.length; at++) if (!tests[at](call[at + 1])) return false;
+  return true;
+}
+
+/** Copies fields with no setter's help, as a constructor declares them. */
+function define(state: object, fields: any, names = Object.keys(fields)): void {
+  for (const name of names) Object.defineProperty(state, name, { value: fields[name] });
+}
+
+function migrate(old: any, ctx: object, from: number): unknown {
+  if (hasInherited()) throw new TypeError("this game was stored by rules in Rust, so its first module must be in Rust too");
+  const fresh = new game();
+  // A state of this very version has been migrated already.
+  if (from === game.version || methods.migrate === Game.prototype.migrate) {
+    return define(old, fresh, Object.keys(fresh).filter((name) => !Object.hasOwn(old, name)));
+  }
+  const result = fresh.migrate(ctx, old, from);
+  for (const name of Object.getOwnPropertyNames(old)) delete old[name];
+  define(old, fresh);
+  return result;
+}
+
+function play(rule: string, call: any, account: string, player: string, now: number, position: number, topic: unknown, revealed: unknown): void {
+  if (rule === "move" && !isMove(call)) return say(Say.Malformed, "");
+  const ctx = { account, player, topic, now, position, revealed, after, showdown, tell };
+  const state = open(rule === "migrate" ? Object.prototype : methods);
+  let name = rule;
+  try {
+    let result;
+    if (rule === "move" || rule === "timer") {
+      name = call[0];
+      call[0] = ctx;
+      if (rule === "timer" && !method(name)) throw new TypeError("a timer names a method that these rules lack");
+      result = methods[name].apply(state, call);
+    } else if (rule === "migrate") {
+      result = migrate(state, ctx, call.from);
+    } else {
+      if (rule === "start") define(state, new game());
+      result = method(rule)?.call(state, ctx);
+    }
+    if ((result !== undefined && result instanceof Promise) || hasJobs()) throw unending(name);
+    save(state);
+  } catch (thrown) {
+    if (thrown instanceof Illegal) return say(Say.Refused, wellFormed(thrown.message));
+    // A rule may throw a player's value, which `String` need not take.
+    const place = thrownFrom() || `(in ${name})`;
+    const words = thrown instanceof Error ? thrown.message : typeof thrown === "string" ? thrown : "it threw no Error";
+    say(Say.Failed, wellFormed(`${words} ${place}`));
+  }
+}
+
+function requireNames(list: "tables" | "topics"): void {
+  const names = game[list];
+  if (!Array.isArray(names) || !names.every((it) => typeof it === "string")) throw new TypeError(`\`static ${list}\` must be an array of names`);
+}
+
+function readMoves(): void {
+  for (const [name, types] of Object.entries(game.moves)) {
+    const isSound = method(name) && Array.isArray(types) && types.every((it) => Object.hasOwn(TYPES, it));
+    if (!isSound) throw new TypeError(`the move ${name} needs a method, and an array of types among ${Object.keys(TYPES).join(", ")}`);
+    moves[name] = types.map((it) => TYPES[it]);
+  }
+}
+
+/** The mistakes of a patch must not wait for its activation. */
+function checkFields(): void {
+  const fresh: any = new game();
+  for (const name of game.tables) {
+    const base = typeof fresh[name] === "object" && fresh[name] !== null && Object.getPrototypeOf(fresh[name]);
+    if (base !== Object.prototype && base !== null) throw new TypeError(`the table ${name} must be a field that is a plain object, such as \`${name} = {}\``);
+  }
+  encode({ ...fresh }, "the state");
+}
+
+/** Checks the default export of the game's file, and says its manifest. */
+export function $serve(exported: any, file: string): void {
+  if (!(exported?.prototype instanceof Game)) throw new TypeError(`${file} must have a default export that extends Game`);
+  [game, methods] = [exported, exported.prototype];
+  const { version, tables, topics } = game;
+  if (!Number.isInteger(version) || version < 1 || version >= 2 ** 32) throw new TypeError("`static version` must be a whole number from 1");
+  requireNames("tables");
+  requireNames("topics");
+  readMoves();
+  for (const name of [...Object.keys(moves), "start", "joined", "left", "migrate"]) requireEnding(name);
+  checkFields();
+  serve(play, Object.setPrototypeOf(Object.fromEntries(tables.map((it) => [it, true])), null));
+  say(Say.Manifest, JSON.stringify({ abi: 1, version, tables, topics, moves: game.moves }));
+}
+
+// The rest makes the globals fit for rules.
+
+const absent = (what: string, advice: string) => (): never => {
+  throw new TypeError(`rules have no ${what}; ${advice}`);
+};
+const noClock = absent("clock", "use `ctx.now`");
+const noChance = absent("chance", "use the seed of a `ctx.showdown`");
+const noWaiting = absent("event loop", "use `ctx.after`");
+
+Math.random = noChance;
+Date.now = noClock;
+globals.performance = { now: noClock };
+globals.Date = Date.prototype.constructor = new Proxy(Date, {
+  apply: noClock,
+  construct: (date, args, derived) => (args.length > 0 ? Reflect.construct(date, args, derived) : noClock()),
+});
+globals.crypto = { getRandomValues: noChance, randomUUID: noChance };
+globals.setTimeout = globals.setInterval = globals.setImmediate = globals.queueMicrotask = noWaiting;
+
+const shown = (it: unknown): unknown => (typeof it === "object" && !(it instanceof Error) ? JSON.stringify(it) : it);
+const log = (...parts: unknown[]): void => say(Say.Log, parts.map((it) => wellFormed(shown(it))).join(" "));
+globals.console = { log, debug: log, info: log, warn: log, error: log };
+
+globals.structuredClone = (value: unknown): unknown => {
+  const copies = new Map<unknown, any>();
+  function clone(it: any): unknown {
+    if (typeof it === "function") throw new TypeError("a function cannot be cloned");
+    if (typeof it !== "object" || it === null) return it;
+    if (copies.has(it)) return copies.get(it);
+    if (it instanceof Date) return new Date(+it);
+    if (ArrayBuffer.isView(it)) return (it as Uint8Array).slice();
+    const copy: any = it instanceof Map ? new Map() : it instanceof Set ? new Set() : Array.isArray(it) ? new Array(it.length) : {};
+    copies.set(it, copy);
+    if (it instanceof Map) it.forEach((member, key) => copy.set(clone(key), clone(member)));
+    else if (it instanceof Set) it.forEach((member) => copy.add(clone(member)));
+    else for (const key of Object.keys(it)) copy[key] = clone(it[key]);
+    return copy;
+  }
+  return clone(value);
+};
+
+// So "__proto__" is a key like any other.
+delete (Object.prototype as any).__proto__;
+// `thrownFrom` has the place, and a refusal should not pay for a trace.
+(Error as any).stackTraceLimit = 0;
