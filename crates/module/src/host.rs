@@ -1,0 +1,319 @@
+//! The calls that a module may make. Each is paid for before it is done.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::instrument::layout::{BASE, FLOOR_BYTES, MARKS, PAGE};
+use crate::limits::*;
+use crate::{Failure, Memory, Showdown, State, Timer, Verdict, json, state};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Import {
+    Input,
+    Get,
+    Put,
+    Delete,
+    Next,
+    Fields,
+    Count,
+    Inherited,
+    Say,
+}
+
+/// Each import with its name, its number of parameters, and whether it has a result.
+const IMPORTS: [(Import, &str, u32, bool); 9] = [
+    (Import::Input, "input", 2, true),
+    (Import::Get, "get", 4, true),
+    (Import::Put, "put", 4, false),
+    (Import::Delete, "delete", 2, false),
+    (Import::Next, "next", 5, true),
+    (Import::Fields, "fields", 2, true),
+    (Import::Count, "count", 2, true),
+    (Import::Inherited, "inherited", 3, true),
+    (Import::Say, "say", 3, false),
+];
+
+impl Import {
+    pub fn named(name: &str) -> Option<Self> {
+        IMPORTS.iter().find(|it| it.1 == name).map(|it| it.0)
+    }
+
+    pub fn signature(self) -> (u32, bool) {
+        let (_, _, parameters, has_result) = IMPORTS[self as usize];
+        (parameters, has_result)
+    }
+}
+
+/// Why the host stops a rule.
+pub(crate) struct Halt {
+    pub failure: Failure,
+    pub words: String,
+}
+
+fn bad(words: impl std::fmt::Display) -> Halt {
+    Halt { failure: Failure::BadCall, words: words.to_string() }
+}
+
+/// The host's side of one running rule.
+pub struct Host {
+    /// `init` has none.
+    pub(crate) state: Option<State>,
+    pub(crate) input: Bytes,
+    pub(crate) inherited: Option<Bytes>,
+    /// What is left of each but the steps, which the code counts.
+    pub(crate) left: Limits,
+    pub(crate) manifest: Option<String>,
+    pub(crate) verdict: Verdict,
+    pub(crate) timers: Vec<Timer>,
+    pub(crate) told: Vec<Box<RawValue>>,
+    pub(crate) log: Vec<String>,
+    /// With the price of the call that it came from.
+    pub(crate) halt: Option<(Halt, u64)>,
+}
+
+impl Default for Host {
+    fn default() -> Self {
+        Self::new(None, Bytes::new(), Limits::INIT)
+    }
+}
+
+/// One call's view of the module's memory, and its bill.
+struct Guest<'a> {
+    memory: &'a mut dyn Memory,
+    steps: u64,
+    price: u64,
+}
+
+impl Guest<'_> {
+    fn pay(&mut self, price: u64) -> Result<(), Halt> {
+        self.price += price;
+        (self.price <= self.steps)
+            .then_some(())
+            .ok_or_else(|| Halt { failure: Failure::Steps, words: String::new() })
+    }
+
+    /// Where a range of the module's lies in the engine's memory.
+    fn place(&self, at: u32, length: u32) -> Result<usize, Halt> {
+        let end = u64::from(at) + u64::from(length);
+        let is_inside =
+            end <= FLOOR_BYTES.into() || end + u64::from(BASE) <= self.memory.size() as u64;
+        is_inside
+            .then(|| (BASE + at) as usize)
+            .ok_or_else(|| bad("it gave the host an address outside its memory"))
+    }
+
+    fn take(&mut self, at: u32, length: u32) -> Result<Vec<u8>, Halt> {
+        let place = self.place(at, length)?;
+        self.pay(u64::from(length) * price::CHECKED_BYTE)?;
+        let mut bytes = vec![0; length as usize];
+        self.memory.read(place, &mut bytes);
+        Ok(bytes)
+    }
+
+    fn key(&mut self, at: u32, length: u32) -> Result<String, Halt> {
+        String::from_utf8(self.take(at, length)?)
+            .map_err(|_| bad("the name of a field or a row is not UTF-8"))
+    }
+
+    /// Copies as much as there is room for, and gives the whole length, or -1.
+    fn give(&mut self, at: u32, room: u32, bytes: Option<&[u8]>) -> Result<i32, Halt> {
+        let Some(bytes) = bytes else { return Ok(-1) };
+        let given = &bytes[..bytes.len().min(room as usize)];
+        if !given.is_empty() {
+            let place = self.place(at, given.len() as u32)?;
+            self.pay(given.len() as u64 / 8)?;
+            self.memory.write(place, given);
+            for page in at / PAGE..=(at + given.len() as u32 - 1) / PAGE {
+                self.memory.write((MARKS + page) as usize, &[1]);
+            }
+        }
+        Ok(bytes.len() as i32)
+    }
+
+    /// Pays for the way to an entry.
+    fn walk(
+        &mut self,
+        state: &State,
+        field: &str,
+        row: Option<&str>,
+        each_fork: u64,
+    ) -> Result<(), Halt> {
+        self.pay(u64::from(state.store().depth(&state::key(field, row)) + 1) * each_fork)
+    }
+}
+
+fn names(key: &str) -> (&str, Option<&str>) {
+    key.split_once('\0').map_or((key, None), |(field, row)| (field, Some(row)))
+}
+
+fn words(bytes: &[u8]) -> String {
+    let mut text = String::from_utf8_lossy(bytes).into_owned();
+    text.truncate(text.floor_char_boundary(MAX_WORDS_BYTES));
+    text
+}
+
+fn take_one(left: &mut usize, what: &str) -> Result<(), Halt> {
+    *left = left.checked_sub(1).ok_or_else(|| bad(format_args!("it has too many {what}")))?;
+    Ok(())
+}
+
+impl Host {
+    pub(crate) fn new(state: Option<State>, input: Bytes, left: Limits) -> Self {
+        let (timers, told, log) = Default::default();
+        let verdict = Verdict::Taken;
+        Self {
+            state,
+            input,
+            inherited: None,
+            left,
+            manifest: None,
+            verdict,
+            timers,
+            told,
+            log,
+            halt: None,
+        }
+    }
+
+    /// Answers the import `host.call`, given its six `i32` arguments and its `i64`.
+    pub fn call(&mut self, memory: &mut dyn Memory, arguments: [i32; 6], steps: i64) -> i64 {
+        let [import, arguments @ ..] = arguments.map(|it| it as u32);
+        // The price must fit in the answer's upper half.
+        let mut guest = Guest { memory, steps: steps.clamp(0, i32::MAX.into()) as u64, price: 0 };
+        match guest
+            .pay(price::HOST)
+            .and_then(|()| self.answer(&mut guest, IMPORTS[import as usize].0, arguments))
+        {
+            Ok(result) => (guest.price << 32 | u64::from(result as u32)) as i64,
+            Err(halt) => {
+                self.halt = Some((halt, guest.price));
+                -1
+            }
+        }
+    }
+
+    fn state(&mut self) -> Result<&mut State, Halt> {
+        self.state.as_mut().ok_or_else(|| bad("only a rule has a state"))
+    }
+
+    fn count_written(&mut self, bytes: u32) -> Result<(), Halt> {
+        let left = self.left.written_bytes.checked_sub(bytes.into());
+        self.left.written_bytes = left.ok_or_else(|| bad("it writes more than one rule may"))?;
+        Ok(())
+    }
+
+    fn answer(
+        &mut self,
+        guest: &mut Guest,
+        import: Import,
+        [a, b, c, d, e]: [u32; 5],
+    ) -> Result<i32, Halt> {
+        match import {
+            Import::Input => guest.give(a, b, Some(&self.input)),
+            Import::Get => {
+                let (key, state) = (guest.key(a, b)?, self.state()?);
+                let (field, row) = names(&key);
+                guest.walk(state, field, row, price::FORK_READ)?;
+                guest.give(c, d, state.store().get(&state::key(field, row)))
+            }
+            Import::Put => {
+                let key = guest.key(a, b)?;
+                let (field, row) = names(&key);
+                if d as usize > MAX_VALUE_BYTES {
+                    return Err(bad(format_args!(
+                        "{field:.80} is too large for one entry. Make it a table"
+                    )));
+                }
+                let value = guest.take(c, d)?;
+                self.count_written(b + d)?;
+                guest.walk(self.state()?, field, row, price::FORK_WRITTEN)?;
+                self.state()?.put(field, row, &value).map_err(bad).map(|()| 0)
+            }
+            Import::Delete => {
+                let (key, state) = (guest.key(a, b)?, self.state()?);
+                let (field, row) = names(&key);
+                guest.walk(state, field, row, price::FORK_WRITTEN)?;
+                state.delete(field, row);
+                Ok(0)
+            }
+            Import::Next => {
+                let (key, state) = (guest.key(a, b)?, self.state()?);
+                let (field, row) = names(&key);
+                guest.walk(state, field, row, 2 * price::FORK_READ)?;
+                let found = match c {
+                    0 => state.rows_between(field, row, None).next(),
+                    _ => state.rows_between(field, None, row).next_back(),
+                };
+                let Some((row, _)) = found else { return Ok(-1) };
+                guest.pay(row.len() as u64)?;
+                guest.walk(state, field, Some(&row), 2 * price::FORK_READ)?;
+                guest.give(d, e, Some([field, "\0", &row].concat().as_bytes()))
+            }
+            Import::Fields => {
+                let (state, mut list) = (&*self.state()?, Vec::new());
+                for (name, _) in state.fields() {
+                    guest.pay(name.len() as u64 * price::CHECKED_BYTE)?;
+                    guest.walk(state, name, None, 2 * price::FORK_READ)?;
+                    list.push(json::string(name));
+                }
+                guest.give(a, b, Some(format!("[{}]", list.join(",")).as_bytes()))
+            }
+            Import::Count => {
+                let (key, state) = (guest.key(a, b)?, self.state()?);
+                guest.walk(state, &key, Some(""), price::FORK_READ)?;
+                Ok(state.count(&key) as i32)
+            }
+            Import::Inherited => {
+                let Some(whole) = &self.inherited else { return Ok(-1) };
+                guest.give(b, c, whole.get(a as usize..)).map(|_| whole.len() as i32)
+            }
+            Import::Say => {
+                if c as usize > MAX_SAID_BYTES && matches!(a, 0 | 4 | 5) {
+                    return Err(bad(format_args!(
+                        "a timer, news or a manifest is over {MAX_SAID_BYTES} bytes"
+                    )));
+                }
+                let length =
+                    if matches!(a, 0 | 4 | 5) { c } else { c.min(MAX_WORDS_BYTES as u32 + 4) };
+                let said = guest.take(b, length)?;
+                self.say(guest, a, &said).map(|()| 0)
+            }
+        }
+    }
+
+    fn say(&mut self, guest: &mut Guest, kind: u32, said: &[u8]) -> Result<(), Halt> {
+        #[derive(Deserialize)]
+        struct Wish {
+            after_ms: u64,
+            showdown: Option<Showdown>,
+        }
+        let checked = |what| {
+            json::checked(said).map_err(|why| bad(format_args!("{what} is not valid: {why}")))
+        };
+        if matches!(kind, 4 | 5) {
+            guest.pay(price::SAID)?;
+            self.count_written(said.len() as u32)?;
+        }
+        match (kind, &self.verdict) {
+            (0, _) if self.state.is_none() => self.manifest = Some(checked("the manifest")?.into()),
+            (1, Verdict::Taken) => self.verdict = Verdict::Refused(words(said)),
+            (2, Verdict::Taken) => self.verdict = Verdict::Malformed,
+            (1 | 2, _) | (3, Verdict::Failed(..)) => {}
+            (3, _) => self.verdict = Verdict::Failed(Failure::Said, words(said)),
+            (4, _) => {
+                take_one(&mut self.left.timers, "timers")?;
+                let (Wish { after_ms, showdown }, call) = serde_json::from_str(checked("a timer")?)
+                    .map_err(|why| bad(format_args!("a timer is not valid: {why}")))?;
+                self.timers.push(Timer { after_ms, showdown, call });
+            }
+            (5, _) => {
+                take_one(&mut self.left.told, "pieces of news")?;
+                self.told.push(serde_json::from_str(checked("a piece of news")?).map_err(bad)?);
+            }
+            (6, _) => self.log.extend((self.log.len() < MAX_LOG_LINES).then(|| words(said))),
+            _ => return Err(bad(format_args!("it said something of kind {kind}"))),
+        }
+        Ok(())
+    }
+}
