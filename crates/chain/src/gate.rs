@@ -255,9 +255,14 @@ impl Gate {
     /// A member or a client has used a certificate of this date.
     pub(crate) fn note_certificate(&mut self, player: PeerId, issued: Date) {
         self.note_signed(issued);
-        if self.version >= LedgerVersion::V2 && issued > self.certified_by(player) {
+        self.outdate_bans(player, issued);
+    }
+
+    /// A ban of this player must have this date from now on, or a later one.
+    pub(crate) fn outdate_bans(&mut self, player: PeerId, date: Date) {
+        if self.version >= LedgerVersion::V2 && date > self.certified_by(player) {
             let latest = Arc::make_mut(&mut self.latest_certificates);
-            latest.insert(player, issued);
+            latest.insert(player, date);
             if latest.len() > LATEST_CERTIFICATES
                 && let Some((&earliest, _)) = latest.iter().min_by_key(|it| it.1)
             {

@@ -579,8 +579,10 @@ impl Ledger {
         {
             return Ok(());
         }
-        if let Change::Amend(amendment) = change {
-            self.amend(amendment);
+        match change {
+            Change::Amend(amendment) => self.amend(amendment),
+            Change::Revoke(ban) if self.spend_if_void(ban) => return Ok(()),
+            _ => {}
         }
         let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {

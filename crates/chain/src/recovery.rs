@@ -86,7 +86,7 @@ pub enum Rejected {
     DatedAhead,
     /// A ban would not void a certificate of this date.
     #[error(
-        "the player has, or may have, a certificate that is dated after this ban, which would let it in; \
+        "the player has, or may have, a certificate that is dated after this ban, or the ban was refused before; \
          ban it with `murmuration world ban --data`, or sign again with --through-ms {}", .0.0
     )]
     CertifiedLater(Date),

@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use crate::recovery::Rejected;
-use crate::types::{Date, PeerId, Revocation};
+use crate::types::{Date, LedgerVersion, PeerId, Revocation};
 
 impl Ledger {
     /// The date that a ban must have, to void every certificate that a player is known to have.
@@ -13,11 +13,28 @@ impl Ledger {
 
     /// Fails if a ban leaves its player in.
     pub fn check_ban(&self, ban: &Revocation) -> Result<(), Rejected> {
-        let certified = self.last_certified(ban.player);
-        if certified > ban.issued && Some(certified) > self.gate.revoked_through(ban.player) {
-            return Err(Rejected::CertifiedLater(certified));
+        if self.roster.find(ban.player).is_some_and(|it| self.roster.is_last(it.0)) {
+            return Err(Rejected::LastVoter);
         }
-        let is_last = self.roster.find(ban.player).is_some_and(|it| self.roster.is_last(it.0));
-        if is_last { Err(Rejected::LastVoter) } else { Ok(()) }
+        let certified = self.last_certified(ban.player);
+        let is_outdated =
+            certified > ban.issued && Some(certified) > self.gate.revoked_through(ban.player);
+        if is_outdated { Err(Rejected::CertifiedLater(certified)) } else { Ok(()) }
+    }
+
+    /// Whether a ban can do nothing more, whoever publishes it from now on.
+    pub fn is_spent(&self, ban: &Revocation) -> bool {
+        self.version() >= LedgerVersion::V3 && self.gate.certified_by(ban.player) > ban.issued
+    }
+
+    /// Returns whether a sealed ban is void. It then stays so, as if its player had a certificate of just after it.
+    pub(super) fn spend_if_void(&mut self, ban: &Revocation) -> bool {
+        let is_void = self.version() >= LedgerVersion::V3
+            && self.check_ban(ban).is_err()
+            && !self.gate.has_revoked(ban);
+        if is_void && ban.is_authentic(&self.world, self.gate.owner) {
+            self.gate.outdate_bans(ban.player, Date(ban.issued.0.saturating_add(1)));
+        }
+        is_void
     }
 }

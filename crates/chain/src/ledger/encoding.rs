@@ -70,6 +70,8 @@ layout! {
     inside: succession.hub_lot, succession.is_amended, gate.grace;
     V2: ;
     inside: gate.latest_certificates;
+    V3: ;
+    inside: ;
 }
 
 impl Ledger {

@@ -96,14 +96,14 @@ fn opens(format: u32) {
     assert_eq!(founder.status()["ledger_version"], 0);
     let guest = world.start("guest", &format!("--trust-folder --join {}", founder.contact));
     accepted(&guest, b"today");
-    wait_for(&founder, "ledger_version", 2);
+    wait_for(&founder, "ledger_version", 3);
     let last = assert_same_stream(&world, &founder);
     assert_eq!(founder.get("/v1/snapshot").body, format!("the state at {}", last - 1).as_bytes());
 
     let replayer =
         world.start("new", &format!("--join {} --trust {first}", founder.contact)).live();
     assert_same_stream(&world, &replayer);
-    assert_eq!(replayer.status()["ledger_version"], 2);
+    assert_eq!(replayer.status()["ledger_version"], 3);
 }
 
 #[test]

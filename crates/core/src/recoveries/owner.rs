@@ -8,7 +8,7 @@ use crate::chain::recovery::Rejected;
 use crate::context::Context;
 use crate::members::next_council::{self, is_able};
 use crate::timeouts;
-use crate::types::{Cause, Date, Time};
+use crate::types::{Cause, Date, LedgerVersion, Revocation, Time};
 
 const MAX_COMMANDS: usize = 64;
 /// How long the status tells of an application that was dated ahead.
@@ -19,7 +19,9 @@ const TELL_OF_DATE: Duration = Duration::from_secs(60);
 pub(crate) struct OwnerTasks {
     /// Published again now and then, until the ledger has them. Each is with the time at which it came.
     commands: Vec<(Change, Time)>,
-    /// One of those is held back, since the council that it would bring could not vote.
+    /// The bans among those that have gone out. Anyone may publish them again, so none is refused until it is spent.
+    out: Vec<Revocation>,
+    /// One of the commands is held back, since the council that it would bring could not vote.
     is_waiting: bool,
     publish_at: Time,
     /// What this machine's wall clock says, if the driver has one.
@@ -101,14 +103,21 @@ impl OwnerTasks {
         Ok(())
     }
 
+    /// Whether this peer has published a ban that may yet take effect.
+    pub fn has_let_out(&self, ledger: &Ledger, ban: &Revocation) -> bool {
+        self.out.contains(ban) && !ledger.is_spent(ban)
+    }
+
     /// What to publish again until it is sealed: commands, and the date.
     pub fn review(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Change> {
         let mut open = std::mem::take(&mut self.commands);
         open.retain(|(command, _)| match command {
-            Change::Revoke(it) => !ledger.gate.has_revoked(it) && ledger.check_ban(it).is_ok(),
+            Change::Revoke(it) if ledger.gate.has_revoked(it) => false,
+            Change::Revoke(it) => ledger.check_ban(it).is_ok() || self.has_let_out(ledger, it),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
         });
+        self.out.retain(|ban| open.iter().any(|it| ban_in(&it.0) == Some(ban)));
         self.commands = open;
         if !self.commands.is_empty() && ledger.roster.has_few_voters() {
             // A follower has no link to some voters, and must hear whether they can vote.
@@ -126,6 +135,11 @@ impl OwnerTasks {
             return Vec::new();
         }
         self.publish_at = net.now + net.time_to_seal();
+        for ban in commands.iter().filter_map(ban_in) {
+            if !self.out.contains(ban) {
+                self.out.push(*ban);
+            }
+        }
         commands.into_iter().chain(clock.map(Change::Today)).collect()
     }
 
@@ -142,6 +156,10 @@ impl OwnerTasks {
         let is_harmless = |(command, since): &&(Change, Time)| {
             let mut with = taken.clone();
             match command {
+                // Sealing it spends it, but in no earlier version.
+                Change::Revoke(it) if ledger.check_ban(it).is_err() => {
+                    return ledger.version() >= LedgerVersion::V3;
+                }
                 Change::Revoke(it) if has_seat(it.player) => with.0.push(it.player),
                 Change::Amend(it) => with.1 = it.settings.council(),
                 _ => {}
@@ -158,4 +176,8 @@ impl OwnerTasks {
         };
         self.commands.iter().filter(is_harmless).map(|it| it.0.clone()).collect()
     }
+}
+
+fn ban_in(command: &Change) -> Option<&Revocation> {
+    if let Change::Revoke(ban) = command { Some(ban) } else { None }
 }

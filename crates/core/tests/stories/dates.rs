@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use murmuration_core::wire::Change;
 use murmuration_core::wire::Frame;
 use murmuration_core::{Amendment, Barred, Date, OwnerCommand, Peer, Phase, Rejected, Revocation};
 
@@ -162,35 +163,45 @@ fn nor_is_a_ban_sealed_whose_player_becomes_the_only_voter_while_it_waits() {
 
 #[test]
 fn of_two_bans_of_the_last_two_voters_the_refused_one_never_takes_effect() {
-    ban_the_last_two_voters(open_world(0));
-}
-
-#[test]
-#[should_panic(expected = "a refused ban is sealed")]
-fn known_issue_in_version_1_the_refused_one_takes_effect() {
-    ban_the_last_two_voters(Village::in_version_1(3, |_| {}));
-}
-
-fn ban_the_last_two_voters(mut village: Village) {
-    village.with(2, Peer::leave);
-    village.run(20.0);
-    let commands = [1, 0].map(|player| ban(&village, player, TODAY_S));
-    for (index, command) in commands.iter().enumerate() {
-        enact(&mut village, index, command).unwrap();
-    }
-    village.run(40.0);
-    for (index, command) in commands.iter().enumerate() {
-        let is_both =
-            |peer: &mut Peer, _| peer.check_effect(command).is_err() && peer.has_enacted(command);
-        assert!(!village.with(index, is_both), "a refused ban is sealed");
-    }
-    let is_refused =
-        |&it: &usize| village.with(it, |peer, _| peer.check_effect(&commands[1 - it]).is_err());
-    let last = (0..2).find(is_refused).unwrap();
+    let mut village = open_world(0);
+    let (last, command) = ban_the_last_two_voters(&mut village);
+    let outcome =
+        village.with(last, |peer, _| (peer.check_effect(&command), peer.has_enacted(&command)));
+    assert_eq!(outcome, (Err(Rejected::LastVoter), false));
     let newcomer = village.add(last);
+    village.run(40.0);
+    let OwnerCommand::Revoke(refused) = command else { unreachable!() };
+    village.with(newcomer, |peer, now| peer.publish_change(now, Change::Revoke(refused.into())));
     village.run(40.0);
     assert!(village.accepts(last, "still here") && village.accepts(newcomer, "so am I"));
     assert_eq!(members(&mut village, newcomer), 2);
+
+    let anew = ban(&village, last, TODAY_S + 1);
+    enact(&mut village, newcomer, &anew).unwrap();
+    village.run(40.0);
+    assert_eq!(members(&mut village, newcomer), 1);
+}
+
+#[test]
+fn in_version_1_that_ban_is_neither_refused_nor_confirmed() {
+    let mut village = Village::in_version_1(3, |_| {});
+    let (last, command) = ban_the_last_two_voters(&mut village);
+    let outcome =
+        village.with(last, |peer, _| (peer.check_effect(&command), peer.has_enacted(&command)));
+    assert_eq!(outcome, (Ok(()), false));
+}
+
+/// Returns the voter that stays, and its ban.
+fn ban_the_last_two_voters(village: &mut Village) -> (usize, OwnerCommand) {
+    village.with(2, Peer::leave);
+    village.run(20.0);
+    let commands = [0, 1].map(|player| ban(village, player, TODAY_S));
+    for (player, command) in commands.iter().enumerate() {
+        enact(village, 1 - player, command).unwrap();
+    }
+    village.run(40.0);
+    let last = (0..2).find(|&it| village.phase(it) == Phase::Live).unwrap();
+    (last, commands[last].clone())
 }
 
 #[test]

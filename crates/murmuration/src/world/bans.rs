@@ -27,6 +27,8 @@ impl Node {
     /// The latest ban of each key, among the rounds that this run has delivered.
     #[doc(hidden)]
     pub fn bans(&self) -> Vec<Revocation> {
-        lock(&self.state.bans).values().copied().collect()
+        // A ban that was sealed may have been void.
+        let gate = lock(&self.state.peer).gate();
+        lock(&self.state.bans).values().copied().filter(|it| gate.has_revoked(it)).collect()
     }
 }
