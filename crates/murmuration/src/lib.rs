@@ -81,7 +81,7 @@ pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
 pub use disk::start::check_start;
 #[doc(hidden)]
-pub use disk::{data_dir::HAS_GAME, secret_file::write_whole};
+pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
 pub use migrate::{Migrated, migrate};

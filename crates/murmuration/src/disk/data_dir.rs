@@ -1,20 +1,20 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
 //! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/` and `snapshots/`.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use murmuration_core::{Certificate, Identity, PeerId, Position, Record, VoteSecret, World};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::disk::folder_lock::FolderLock;
 use crate::disk::secret_file::{
     if_present, is_present, read_key, sync_dir, write_key, write_whole,
 };
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
 use crate::disk::timed::Timed;
-use crate::forks::Held;
 use crate::log::{self, EventMark, Files, Log, Writer};
 use crate::seam::Disk;
 use crate::stream::judge::Doubts;
@@ -36,21 +36,21 @@ pub(crate) struct DataDir {
     stamps: Option<Stamps>,
     /// The position of the world's newest, once the peer runs.
     pub sealed_snapshot: Option<Position>,
-    _lock: (Held, File),
+    _lock: FolderLock,
 }
 
 impl DataDir {
     /// Locks the directory, creating it if need be.
     pub fn open(path: &Path) -> Result<Self, StartError> {
         create_private_dir(&path.join("log"))?;
-        Self::lock(path)
+        Self::lock(path, true)
     }
 
     /// Locks the directory of a peer that has run.
     pub fn existing(path: &Path) -> Result<Self, StartError> {
         let log_dir = path.join("log");
         fs::read_dir(&log_dir).map_err(FileError::at(&log_dir))?;
-        Self::lock(path)
+        Self::lock(path, false)
     }
 
     pub fn path(&self) -> &Path {
@@ -87,23 +87,9 @@ impl DataDir {
         self.store(DOUBTS, doubts)
     }
 
-    /// Locks the directory itself, since a file could be removed while it is locked. Windows and NFS lock
-    /// only files, and Windows lets nobody remove one that is in use.
-    fn lock(path: &Path) -> Result<Self, StartError> {
-        const BAD_DESCRIPTOR: i32 = 9;
-        let take = |file: std::io::Result<File>| {
-            let file = file.map_err(TryLockError::Error)?;
-            file.try_lock().map(|()| (Held::new(&file), file))
-        };
-        let needs_file = |lock: &Result<_, TryLockError>| matches!(lock, Err(TryLockError::Error(it)) if it.raw_os_error() == Some(BAD_DESCRIPTOR));
-        let lock = cfg!(unix).then(|| take(File::open(path))).filter(|it| !needs_file(it));
-        match lock.unwrap_or_else(|| take(File::create(path.join("lock")))) {
-            Ok(lock) => {
-                Ok(Self { path: path.to_owned(), stamps: None, sealed_snapshot: None, _lock: lock })
-            }
-            Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(path.to_owned())),
-            Err(TryLockError::Error(error)) => Err(FileError::at(path)(error).into()),
-        }
+    fn lock(path: &Path, runs_peer: bool) -> Result<Self, StartError> {
+        let lock = FolderLock::take(path, runs_peer)?;
+        Ok(Self { path: path.to_owned(), stamps: None, sealed_snapshot: None, _lock: lock })
     }
 
     /// Opens the log on `disk`, which is [`Self::files`] or wraps it.

@@ -2,6 +2,7 @@
 
 pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
+pub(crate) mod folder_lock;
 pub(crate) mod handovers;
 pub(crate) mod repair;
 pub(crate) mod secret_file;

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::FileError;
 
@@ -17,8 +17,9 @@ pub fn write_secret(path: &Path, contents: &[u8]) -> Result<(), FileError> {
 
 /// The same, but it replaces an old file if `may_replace`. After a crash that is then the old or the new.
 pub fn write_whole(path: &Path, contents: &[u8], may_replace: bool) -> Result<(), FileError> {
-    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
+        let path = if may_replace { &link_target(path)? } else { path };
+        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         // Temporary files are created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         file.write_all(contents)?;
@@ -30,6 +31,21 @@ pub fn write_whole(path: &Path, contents: &[u8], may_replace: bool) -> Result<()
         io::ErrorKind::AlreadyExists => FileError::Exists(path.to_owned()),
         _ => FileError::at(path)(error),
     })
+}
+
+/// Where a path's symbolic links end, whether or not a file is there. A rename onto the path itself would replace the
+/// link, and leave the file that it leads to as it was.
+pub fn link_target(path: &Path) -> io::Result<PathBuf> {
+    /// As many as Linux follows.
+    const MAX_LINKS: usize = 40;
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINKS {
+        if !if_present(fs::symlink_metadata(&path))?.is_some_and(|it| it.is_symlink()) {
+            return Ok(path);
+        }
+        path = path.with_file_name(fs::read_link(&path)?);
+    }
+    Err(io::Error::other("its symbolic links form a loop"))
 }
 
 /// Removes a secret, if it is there, and overwrites it as far as the file system and the disk allow.
@@ -96,4 +112,26 @@ pub(crate) fn read_key(path: &Path) -> Result<[u8; 32], FileError> {
         path: path.to_owned(),
         problem: "it should hold a key of 64 hex digits; restore it from a backup".into(),
     })
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn a_file_is_replaced_behind_its_links() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |name| dir.path().join(name);
+        fs::create_dir(at("volume")).unwrap();
+        symlink(at("volume/near"), at("link")).unwrap();
+        symlink("../volume/file", at("volume/near")).unwrap();
+        for contents in ["first", "second"] {
+            write_whole(&at("link"), contents.as_bytes(), true).unwrap();
+            assert_eq!(fs::read_to_string(at("volume/file")).unwrap(), contents);
+        }
+        symlink("loop", at("loop")).unwrap();
+        assert!(write_whole(&at("loop"), b"", true).is_err());
+    }
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::FileError;
-use crate::disk::secret_file::{if_present, sync_dir};
+use crate::disk::secret_file::{if_present, link_target, sync_dir};
 use crate::log::{EventMark, Progress, Writer};
 
 const STAMP: &str = "stamp";
@@ -171,6 +171,7 @@ impl Stamps {
         let (stamp, renewed) = (Stamp { is_counted: counter.is_some(), ..stamp }, Instant::now());
         let paths = counter.map(Path::to_owned).into_iter().chain([dir.join(STAMP)]);
         let files = paths.map(|path| {
+            let path = link_target(&path).map_err(FileError::at(&path))?;
             let mut open = Open { path, file: None, identity: None };
             open.replace(stamp).map_err(FileError::at(&open.path)).map(|()| open)
         });
@@ -353,6 +354,18 @@ mod tests {
         assert_eq!(judge(dir.path(), None), Copy);
         start(dir.path(), Some(at(1, 50)));
         assert_eq!(judge(dir.path(), Some(Progress { lineage: 8, ..at(9, 900) })), Copy);
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn a_counter_file_behind_a_link_is_kept_where_that_leads() {
+        let [dir, volume] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [link, counter] = [&dir, &volume].map(|it| it.path().join("counter"));
+        std::os::unix::fs::symlink(&counter, &link).unwrap();
+        let mut stamps = Stamps::renew(dir.path(), Some(&link), Stamp::unused(ME)).unwrap();
+        stamps.advance(at(1, 90)).unwrap();
+        assert!(link.is_symlink());
+        assert_eq!(read(&counter).unwrap().flatten().unwrap().0.progress, at(1, 90));
     }
 
     #[test]
