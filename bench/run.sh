@@ -5,7 +5,7 @@
 #   [MEMBERS="5 20 80"] [RUNS=3] [SYSTEMS="murmuration jgroups nats cometbft"] \
 #     bench/run.sh RESULTS.jsonl [options of a trial, such as -rate 2000 -fault freeze -after 60s]
 #
-# The system "baseline" is Murmuration at the tag v0.1-epto.
+# The system "baseline" is Murmuration as it first was, at commit ed23ad7.
 set -euo pipefail
 results=$(realpath "${1:?name a file for the results}")
 shift
@@ -19,10 +19,10 @@ build_murmuration() {
   install ../target/release/murmuration "$built"
 }
 build_baseline() {
-  mkdir -p "$built/v0.1-epto"
-  git -C .. archive v0.1-epto | tar -x -C "$built/v0.1-epto"
-  (cd "$built/v0.1-epto" && cargo build --release -p murmuration-cli)
-  install "$built/v0.1-epto/target/release/murmuration" "$built/baseline"
+  mkdir -p "$built/first-version"
+  git -C .. archive ed23ad7 | tar -x -C "$built/first-version"
+  (cd "$built/first-version" && cargo build --release -p murmuration-cli)
+  install "$built/first-version/target/release/murmuration" "$built/baseline"
 }
 build_jgroups() {
   mvn -q dependency:copy -Dartifact=org.jgroups:jgroups:5.5.7.Final -DoutputDirectory="$built/jgroups"

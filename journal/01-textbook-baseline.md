@@ -1,6 +1,6 @@
 # The baseline: EpTO as published
 
-**The baseline is commit `ed23ad7`, tagged `v0.1-epto`.** Every figure here is from that commit. The
+**The baseline is commit `ed23ad7`.** Every figure here is from that commit. The
 same protocol lives on in the simulator, as `murmuration-lab sim --protocol textbook`.
 
 ## What was built

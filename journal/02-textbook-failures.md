@@ -1,6 +1,6 @@
 # Where the textbook fails
 
-All runs are simulated, at `v0.1-epto`, with seed 1. On later commits add `--protocol textbook`, and
+All runs are simulated, at `ed23ad7`, with seed 1. On later commits add `--protocol textbook`, and
 expect figures that differ a little. The files in `scenarios/textbook/` were added after the tag.
 
 ## Message bloat

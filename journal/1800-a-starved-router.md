@@ -6,7 +6,7 @@ All runs here are real and traced, with `--genesis`, of builds without whole-pro
 ## A wrong guess
 
 In both contested rounds that we traced among 200 peers, many hubs had drafted while punctual reports were 40 to 50 ms late. A hub cannot tell a late report from a lost one, so it waits only briefly.
-We had each hub send an empty echo after its report, to the farther half of the hubs. A hub that had neither waited 0.4 rounds longer. The code is on the branch `wip/trailers`.
+We had each hub send an empty echo after its report, to the farther half of the hubs. A hub that had neither waited 0.4 rounds longer. The code was never merged, and is lost.
 
 | Run | The longer wait | Rounds | Drafts differ | Contested |
 |---|---|---|---|---|

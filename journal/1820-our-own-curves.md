@@ -3,7 +3,7 @@
 **The problem.** Among 84 real peers with hubs, BLS took 21% of a peer's time and Ed25519 14%. Both libraries are near the floor of the instructions that they use.
 But AVX-512 IFMA multiplies eight pairs of 52-bit numbers at once, and this AMD EPYC does one such instruction in 0.134 ns. A product of two pairings needs about 900,000, so its roofline is 120 µs.
 
-**What was built** is on the branch `wip/own-curves`, as `crates/curves`.
+**What was built** was a crate, `crates/curves`. It was never merged, and its code is lost.
 
 - Ed25519's batch equation has a point in each lane of a vector, and decompresses eight points at once.
 - The pairing has one of the six coefficients of Fp12 in each lane. Its limbs have 35 bits to spare, so a sum of products is reduced once.

@@ -11,8 +11,8 @@ The builds had no link-time optimisation, the seeds were 18202 to 18205, and at 
 | `curve25519-dalek` 5.1, which chooses its AVX-512 backend at run time | −4.0 ± 0.4% | Kept |
 | Keys compare as two numbers, a stream's lines share one buffer, and messages are packed with room to spare | −0.9%, about ± 0.5 | Kept |
 | The runtime looks at its sockets after every second task, and received packets share a buffer | −0.9%, about ± 0.5 | Kept |
-| [Our own arithmetic](1820-our-own-curves.md) | −15.4 ± 0.4% | On `wip/own-curves` |
-| 8 ticks a round, in place of 16 | −8.2%, about ± 0.5 | On `wip/eight-ticks` |
+| [Our own arithmetic](1820-our-own-curves.md) | −15.4 ± 0.4% | Not merged, and lost |
+| 8 ticks a round, in place of 16 | −8.2%, about ± 0.5 | Not merged, and lost |
 | 12 ticks a round ¹ | −1.2 ± 0.5% | Not used |
 | mimalloc with no huge pages | −1.4%; again −1.3 ± 0.6% ¹ | Not used: it takes 3 MiB more, and is another C library |
 | The same, never giving memory back ¹ | −1.9 ± 0.6% | Not used |

@@ -29,7 +29,7 @@ A small module checked one signature with `blst`. The variants ran by turns in o
 
 Node.js 20 misleads: it gave the last row 0.79.
 
-**The last row is not shipped,** although by arithmetic it would bring a page to about 7%. It would decide which signatures are valid, and that should be a well-kept library's work. It agreed with `blst` on a million inputs that favour carries, and is on the branch `wip/own-field-in-pages`.
+**The last row is not shipped,** although by arithmetic it would bring a page to about 7%. It would decide which signatures are valid, and that should be a well-kept library's work. It agreed with `blst` on a million inputs that favour carries. Its code was never merged, and is lost.
 
 ## The page
 

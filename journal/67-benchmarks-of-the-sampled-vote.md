@@ -279,7 +279,7 @@ sudo MEMBERS=20 SYSTEMS="murmuration baseline" bench/run.sh baseline.jsonl \
   -rate 50 -warm-up 3s -steady 10s -after 4s      # and -rate 2000
 ```
 
-The baseline is the tag `v0.1-epto`. This is loopback again, with no cap on uplinks, which is kind to it;
+The baseline is commit `ed23ad7`. This is loopback again, with no cap on uplinks, which is kind to it;
 [the journal](01-textbook-baseline.md) has it on the reference network.
 
 | Events/s | System | p50 (ms) | p99 (ms) | Busiest node's upload (x payload) | Deliveries missing, in three trials |

@@ -10,6 +10,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
 [90](90-layout.md) has the table, and [the glossary](../docs/glossary.md) has today's words.
 
+**Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
+
 **For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
 
 ## The order and the vote

@@ -9,7 +9,7 @@
 //! cut-off peer delivers a private history. Any peer can drag every clock. Traffic is the event
 //! rate times the fanout times the rounds that an event lives.
 //!
-//! This is the core of the tag `v0.1-epto`, less what only a real peer needs. As in the paper it is
+//! This is the core of commit `ed23ad7`, less what only a real peer needs. As in the paper it is
 //! told the population. Events carry their signatures, but nobody here forges, so none is checked.
 
 mod ball;
