@@ -115,6 +115,21 @@ test("the check runs timers and patches, and finds planted faults", () => {
   }
 });
 
+test("a showdown that names its players takes the values of those alone", () => {
+  class Dice extends Game {
+    static moves = { roll: [] };
+    rolled: string[] = [];
+    roll(ctx: Context) {
+      ctx.showdown({ name: "die", commitMs: 4000, revealMs: 4000, players: [ctx.player] }, "done");
+    }
+    done(ctx: Context) {
+      this.rolled = Object.keys(ctx.revealed!.values);
+    }
+  }
+  const script = new Script().play(ANN, "roll").commit(player("bob"), "die", 1).commit(ANN, "die", 2).wait(9000);
+  assert.deepEqual([...checkDeterminism(Dice, script).state.rolled], [ANN]);
+});
+
 describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
   test("each move happens once, although its program is killed", async (t) => {
     const at = folder(t);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use murmuration_chain::types::{PeerId, Position};
 use murmuration_client::showdown::Revealed;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::value::{RawValue, to_raw_value};
 
 /// Why the rules refuse a move. The reason is stored, so it must be the same at every peer.
@@ -43,6 +43,7 @@ pub struct Context<T = ()> {
 #[derive(Debug, Deserialize)]
 pub(crate) struct Wish {
     pub after_ms: u64,
+    #[serde(default, deserialize_with = "terms_from_a_shell")]
     pub showdown: Option<Terms>,
 }
 
@@ -53,6 +54,21 @@ pub(crate) struct Terms {
     /// The time from the last commitment to the timer.
     pub reveal_ms: u64,
     pub players: BTreeSet<PeerId>,
+}
+
+/// A shell writes keys in hex, and a snapshot as bytes.
+fn terms_from_a_shell<'a, D: Deserializer<'a>>(input: D) -> Result<Option<Terms>, D::Error> {
+    #[derive(Deserialize)]
+    struct Written {
+        name: String,
+        reveal_ms: u64,
+        players: Vec<String>,
+    }
+    let Some(Written { name, reveal_ms, players }) = Option::deserialize(input)? else {
+        return Ok(None);
+    };
+    let players = players.iter().map(|it| it.parse()).collect::<Result<_, _>>();
+    Ok(Some(Terms { name, reveal_ms, players: players.map_err(de::Error::custom)? }))
 }
 
 pub(crate) fn millis(time: Duration) -> u64 {
