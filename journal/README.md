@@ -789,3 +789,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
 - [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum
+- [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085

@@ -2,7 +2,8 @@
 
 import { dial, type Pipe, type Transports } from "./dial.js";
 import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
-import { claim, type KeyOptions, random, Shelf, toBytes, toText } from "./storage.js";
+import { Outbox } from "./outbox.js";
+import { claim, type KeyOptions, random, Shelf } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";
 import { UsedKeys } from "./retries.js";
 import { encoder, instantiate, type Obey, type Span, type Wasm } from "./wasm.js";
@@ -34,6 +35,8 @@ export interface PublishOptions {
 export interface Call {
   (request: { call: string; seen: number }): Promise<void>;
   game(verb: string, request: unknown, obey: Obey): any;
+  /** Resolves once the last move is stored, or with the reason why it is dropped. */
+  stored?(): Promise<Error | undefined> | undefined;
 }
 
 export let internals: (client: Client) => { call: Call; isEnding: boolean };
@@ -51,6 +54,8 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   readonly #options: ClientOptions;
   readonly #givenLink: string;
   readonly #outboxName: string;
+  readonly #outbox: Outbox;
+  #openOutbox!: Awaited<ReturnType<Outbox["load"]>>;
   readonly #pipes = new Map<number, Pipe>();
   readonly #calls = new Map<number, { resolve(receipt: Receipt): void; reject(error: Error): void }>();
   /** Unlike a timer, a message is not delayed in a hidden tab. */
@@ -63,9 +68,6 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #isOnlyTab = false;
   #isHolding = false;
   #unlock?: (value?: unknown) => void;
-  /** The game's outbox as this client last read or wrote it, and a later one that the storage has lost or had no room for. */
-  #storedOutbox = "";
-  #unstoredOutbox?: string;
   #ended?: Stopped;
   #tellStopped!: (why: Stopped) => void;
 
@@ -76,7 +78,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         if (seen) client.#wake();
         return client.#nextTurn();
       };
-      const call = Object.assign(changed, { game: client.#game.bind(client) });
+      const call = Object.assign(changed, { game: client.#game.bind(client), stored: () => client.#outbox.stored() });
       return { call, isEnding: client.#ended?.cause === "shut_down" };
     };
   }
@@ -88,8 +90,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const client = new Client(wasm, shelf, key, link, options);
     try {
       client.#isOnlyTab = await claim(client.#outboxName, new Promise((resolve) => (client.#unlock = resolve)));
-      client.#unstoredOutbox = await shelf.lost(client.#outboxName);
-      client.#storedOutbox = shelf.get(client.#outboxName);
+      client.#openOutbox = await client.#outbox.load();
       await client.#catchUp();
       return client;
     } catch (error) {
@@ -108,12 +109,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const [id, world] = wasm({ join }, Uint8Array.of(...key, ...random())).ok;
     [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
     this.#bell.port1.onmessage = () => this.#turn();
-    const stopHeeding = shelf.onReplaced(this.#outboxName, (text) => {
-      if (this.#reader !== "game" || this.#ended) return;
-      wasm("merge_outbox", toBytes(text));
-      this.#wake();
-    });
-    void this.stopped.then(stopHeeding);
+    this.#outbox = new Outbox(this.#outboxName, shelf.records(this.#outboxName), wasm, () => this.#turn());
     this.#wake();
   }
 
@@ -174,7 +170,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   }
 
   #game(verb: string, request: unknown, obey: Obey): unknown {
-    if (verb === "close") return this.#ended ?? this.#storeOutbox();
+    if (verb === "close") return this.#ended ?? this.#outbox.close();
     if (this.#ended) throw this.#ended;
     if (verb === "open") {
       const { topics, start = "snapshot" } = this.#options;
@@ -184,41 +180,15 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
       }
       if (!this.#isOnlyTab) throw new Refused("directory_in_use", "this player is in this world in another tab; close that first");
-      if (this.#unstoredOutbox === undefined) this.#storedOutbox = this.#shelf.get(this.#outboxName);
-      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...toBytes(this.#unstoredOutbox ?? this.#storedOutbox)]));
+      const player = this.#openOutbox((outbox) => this.#wasm({ open: request }, new Uint8Array([...random(), ...outbox])));
       this.#reader = "game";
-      return ok;
+      return player;
     }
-    const ask = (request: unknown): any => this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
-    const addsToOutbox = ["play", "commit"].some((it) => Object.hasOwn(Object(request), it));
-    if (addsToOutbox) this.#mergeOutbox();
-    const answer = ask(request);
-    if (addsToOutbox && !this.#storeOutbox()) {
-      ask("retract");
-      this.#unstoredOutbox = undefined;
-      throw new Refused("disk", "the storage has no room for this move; wait for earlier ones to settle, or free some");
-    }
+    const answer = this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
+    if (answer?.news) answer.news.unshift(...this.#outbox.news.splice(0));
+    else if (typeof request === "object") this.#outbox.save();
     if (typeof request === "object" || answer.news?.length > 0) queueMicrotask(() => this.#turn());
     return answer;
-  }
-
-  /** Takes in what another page of this player has stored, so that the next write keeps its moves. */
-  #mergeOutbox(): void {
-    const text = this.#shelf.get(this.#outboxName);
-    if (text && text !== this.#storedOutbox) this.#wasm("merge_outbox", toBytes(text));
-    this.#storedOutbox = text;
-  }
-
-  /** Returns whether the storage has all of the game's outbox. */
-  #storeOutbox(): boolean {
-    if (this.#reader !== "game") return true;
-    this.#mergeOutbox();
-    const { ok: span, bytes } = this.#wasm("take_outbox");
-    if (span) this.#unstoredOutbox = toText(bytes(span));
-    if (this.#unstoredOutbox === undefined) return true;
-    if (!this.#shelf.keep(this.#outboxName, this.#unstoredOutbox)) return false;
-    [this.#storedOutbox, this.#unstoredOutbox] = [this.#unstoredOutbox, undefined];
-    return true;
   }
 
   async #catchUp(): Promise<void> {
@@ -248,8 +218,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     clearTimeout(this.#timer);
     try {
       const { ok, bytes } = this.#wasm({ turn: Date.now() });
-      // Each move was stored within its call, so nothing is lost if this fails.
-      this.#storeOutbox();
+      if (this.#reader === "game") this.#outbox.save();
       if (ok.wait_ms === 0) this.#wake();
       else if (ok.wait_ms) this.#timer = setTimeout(() => this.#turn(), Math.ceil(ok.wait_ms));
       for (const [kind, id, value] of ok.outputs) this.#carryOut(kind, id, kind === "send" ? bytes(value) : value);
@@ -289,6 +258,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     this.#tellStopped((this.#ended = why));
     clearTimeout(this.#timer);
     this.#bell.port1.close();
+    if (this.#reader === "game" && why.cause !== "panicked") this.#outbox.close();
     this.#unlock?.();
     for (const pipe of this.#pipes.values()) pipe.close();
     for (const call of this.#calls.values()) call.reject(new Unknown("unknown", why.message));

@@ -1,13 +1,8 @@
-/** A browser may keep `localStorage` in memory for a minute or more, so IndexedDB has copies of what a crash must not lose. */
+/** A browser may keep `localStorage` in memory for a minute or more, so what a crash must not lose is in IndexedDB. */
 
 const NAME = "murmuration";
 
-/** Of two texts with one name, the later has the greater stamp. */
-export type Copy = [stamp: number, text: string];
-
 let connection: Promise<IDBDatabase> | undefined;
-/** The latest copy of each name that is being written. */
-const unwritten = new Map<string, Copy>();
 
 function connect(): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
@@ -25,56 +20,31 @@ function connect(): Promise<IDBDatabase> {
   });
 }
 
-/** Resolves with what `work` returns, once its changes are on the disk. */
-async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStore) => T): Promise<T> {
+/**
+ * Resolves with what `work` does, once its changes are made. Tabs take turns at this. If `work` throws, nothing
+ * changes. It may wait only for `read`.
+ */
+export async function transact<T>(durability: IDBTransactionDurability, work: (store: IDBObjectStore) => Promise<T>): Promise<T> {
+  let transaction: IDBTransaction;
   try {
-    const transaction = (await (connection ??= connect())).transaction(NAME, mode, { durability: "strict" });
-    const result = work(transaction.objectStore(NAME));
-    return await new Promise((resolve, reject) => {
-      transaction.oncomplete = () => resolve(result);
-      transaction.onabort = () => reject(transaction.error);
-    });
+    transaction = (await (connection ??= connect())).transaction(NAME, "readwrite", { durability });
   } catch (error) {
     connection = undefined;
     throw error;
   }
-}
-
-/**
- * Puts a key on the disk, and returns it. `choose` is given the one that is there, if any. Tabs take turns at this,
- * so those of a first visit agree on one key.
- */
-export async function keepKey(choose: (kept: string | undefined) => string): Promise<string> {
-  let key = "";
-  await transact("readwrite", (store) => {
-    const reading = store.get("key");
-    reading.onsuccess = () => {
-      key = choose(reading.result);
-      if (key === reading.result) return;
-      // A crash can bring a deleted key back to `localStorage`, and then this was the new key's only copy.
-      if (reading.result) store.put(reading.result, "replaced key");
-      store.put(key, "key");
-    };
+  const working = work(transaction.objectStore(NAME));
+  // One that has failed by itself cannot be aborted again.
+  working.catch(() => transaction.abort()).catch(() => {});
+  await new Promise((resolve, reject) => {
+    transaction.oncomplete = resolve;
+    transaction.onabort = () => (transaction.error ? reject(transaction.error) : working.then(() => reject(new Error("the write was aborted")), reject));
   });
-  return key;
+  return working;
 }
 
-export async function readCopy(name: string): Promise<Copy | undefined> {
-  return (await transact("readonly", (store) => store.get(name)).catch(() => undefined))?.result;
-}
-
-/** Writes one copy of a name at a time, and skips those that a later one has replaced meanwhile. */
-export async function writeCopy(name: string, copy: Copy): Promise<void> {
-  const isWriting = unwritten.has(name);
-  unwritten.set(name, copy);
-  if (isWriting) return;
-  for (let tried: Copy | undefined; tried !== unwritten.get(name); ) {
-    tried = unwritten.get(name);
-    // Where IndexedDB fails, `localStorage` still has the text.
-    await transact("readwrite", (store) => {
-      store.put((tried = unwritten.get(name)), name);
-      store.transaction.commit();
-    }).catch(() => {});
-  }
-  unwritten.delete(name);
+export function read<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
 }

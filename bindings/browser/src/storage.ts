@@ -1,18 +1,16 @@
 /** What a client keeps between visits. */
 
-import { keepKey, readCopy, writeCopy } from "./database.js";
+import { read, transact } from "./database.js";
 import { Refused } from "./errors.js";
+import { InDatabase, InStorage, type Records } from "./records.js";
 import { type Bytes, instantiate } from "./wasm.js";
 
 export interface KeyOptions {
-  /** Where the key and a game's unsent moves are kept: `localStorage` by default. With `sessionStorage` each tab is a player. */
+  /** Where the key and a game's unsent moves are kept, in place of IndexedDB. With `sessionStorage` each tab is a player. */
   storage?: Pick<Storage, "getItem" | "setItem">;
   /** The player's secret key of 32 bytes, in place of the one in the storage. */
   key?: Uint8Array;
 }
-
-/** A tab that thaws hears of all earlier writes at once, so one counts as the last only after this long. */
-const QUIET_MS = 200;
 
 export const random = (): Bytes => crypto.getRandomValues(new Uint8Array(32));
 export const toText = (bytes: Bytes): string => btoa(Array.from(bytes, (it) => String.fromCharCode(it)).join(""));
@@ -29,12 +27,13 @@ function usualStorage(): Storage | undefined {
 
 export class Shelf {
   readonly #storage: NonNullable<KeyOptions["storage"]>;
-  readonly #hasCopies: boolean;
+  /** The key and the moves are in IndexedDB. `localStorage` then has only what a crash may lose. */
+  readonly #usesDatabase: boolean;
 
   constructor({ storage = usualStorage() }: KeyOptions) {
     if (!storage) throw new Refused("disk", "there is no localStorage here; pass `storage`");
     this.#storage = storage;
-    this.#hasCopies = storage === usualStorage() && typeof indexedDB !== "undefined";
+    this.#usesDatabase = storage === usualStorage() && typeof indexedDB !== "undefined";
   }
 
   /** The player's secret key. A new one is on the disk before anybody has it. */
@@ -45,10 +44,29 @@ export class Shelf {
   }
 
   async #storedKey(): Promise<string> {
-    const choose = (kept?: string): string => this.get("key") || kept || toText(random());
-    const key = this.#hasCopies ? await keepKey(choose).catch(() => this.get("key")) : choose();
-    if (key && (key === this.get("key") || this.set("key", key) || this.#hasCopies)) return key;
-    throw new Refused("disk", "the player's new key cannot be stored; free some of this site's storage, or pass `key`");
+    const unstorable = (why: unknown): never => {
+      throw new Refused("disk", `the player's key cannot be stored; free some of this site's storage, or pass \`key\` (${why})`);
+    };
+    if (!this.#usesDatabase) {
+      const key = this.get("key") || toText(random());
+      return key === this.get("key") || this.set("key", key) ? key : unstorable("the storage is full");
+    }
+    const key = await transact("strict", async (store) => {
+      const [kept, isAlone] = await Promise.all([read<string | undefined>(store.get("key")), read(store.get("key is here alone"))]);
+      if (kept && isAlone) return kept;
+      // Earlier releases went by `localStorage`. That counts only once, since a crash can bring back what was deleted there.
+      const key = this.get("key") || kept || toText(random());
+      if (kept && kept !== key) store.put(kept, "replaced key");
+      store.put(key, "key");
+      store.put(true, "key is here alone");
+      return key;
+    }).catch(unstorable);
+    if (this.get("key") === key) this.remove("key");
+    return key;
+  }
+
+  records(name: string): Records {
+    return new (this.#usesDatabase ? InDatabase : InStorage)(name, this);
   }
 
   get(name: string): string {
@@ -65,42 +83,20 @@ export class Shelf {
     }
   }
 
-  /** As `set`, and it starts to write a copy to the disk. */
-  keep(name: string, text: string): boolean {
-    if (!this.#hasCopies) return this.set(name, text);
-    const last = this.get(`stamp:${name}`);
-    const stamp = Math.max(Date.now(), Number(last) + 1);
-    const hadRoom = this.set(`stamp:${name}`, String(stamp)) && this.set(name, text);
-    if (hadRoom) void writeCopy(name, [stamp, text]);
-    else this.set(`stamp:${name}`, last);
-    return hadRoom;
+  /** Only for `localStorage`. */
+  remove(name: string): void {
+    localStorage.removeItem(`murmuration:${name}`);
   }
+}
 
-  /**
-   * Tells of the last text that other tabs have stored under a name, if that is gone again, until the result is called.
-   * A tab that is busy does not see the others' writes, so its own may replace them.
-   */
-  onReplaced(name: string, listener: (text: string) => void): () => void {
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    const heed = ({ storageArea, key, newValue }: StorageEvent): void => {
-      if (storageArea !== this.#storage || key !== `murmuration:${name}`) return;
-      clearTimeout(timer);
-      timer = setTimeout(() => newValue && newValue !== this.get(name) && listener(newValue), QUIET_MS);
-    };
-    globalThis.addEventListener?.("storage", heed);
-    return () => globalThis.removeEventListener?.("storage", heed);
-  }
-
-  /** What was last given to `keep`, if a crash has taken that from the storage. */
-  async lost(name: string): Promise<string | undefined> {
-    const copy = this.#hasCopies ? await readCopy(name) : undefined;
-    return copy && copy[0] > Number(this.get(`stamp:${name}`)) ? copy[1] : undefined;
-  }
+/** The player's secret key, to take to another browser as the option `key`. It is made if there is none. */
+export async function playerKey(options: KeyOptions = {}): Promise<Uint8Array> {
+  return new Shelf(options).key(options.key);
 }
 
 /** The player's public key, for the owner to certify. The key is made if there is none. */
 export async function playerId(options: KeyOptions = {}): Promise<string> {
-  return (await instantiate())("id", await new Shelf(options).key(options.key)).ok;
+  return (await instantiate())("id", await playerKey(options)).ok;
 }
 
 /**

@@ -92,7 +92,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       const accounts = [await play(ann), await play(bob)];
       await assert.rejects(play(await chromium.load(await ann.context().newPage())), /in another tab/);
 
-      const claim = () => [game.moves.claim(1), game.predicted.land[1], game.state.land[1] ?? null].slice(1);
+      const claim = () => (game.moves.claim(1), game.until(() => game.predicted.land[1]).then(() => [game.predicted.land[1], game.state.land[1] ?? null]));
       assert.deepEqual(await ann.evaluate(claim), [accounts[0], null]);
       assert.equal(await play(await chromium.load(ann)), accounts[0]);
       assert.deepEqual(await bob.evaluate(() => game.moves.claim(1)), { ok: false, reason: "that plot is taken, or too dear" });

@@ -6,6 +6,7 @@ use murmuration_chain::types::{
     Certificate, Date, Founding, Identity, Position, Post, Round, Time,
 };
 use murmuration_client::{Client, Config, ConnectionId, Link, Output, Start, TlsKey};
+use murmuration_game::MoveId;
 use murmuration_game::shell::{ClientSession, Shell};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -37,14 +38,20 @@ enum Call {
     /// This link, with the gateways that the client knows.
     WithGateways(String),
     Link,
-    /// Opens a game with these versions and topics. The bytes are a seed, and its saved outbox.
+    /// Opens a game with these versions and topics. The bytes are a seed, and its oldest stored record.
     Open(Value),
     /// The bytes are a request of the game layer.
     Game,
-    /// The game's outbox, if that has changed.
-    TakeOutbox,
-    /// The bytes are an outbox that another page has stored.
-    MergeOutbox,
+    /// The game's account, and how many moves it has in its outbox.
+    Player,
+    /// The records that the game has made for the storage.
+    TakeRecords,
+    /// Whether the records of these moves were stored.
+    Stored(Vec<u64>, bool),
+    /// The bytes are a record that another session has stored.
+    Adopt,
+    /// The game's whole outbox, as one record.
+    Fold,
 }
 
 #[derive(Deserialize)]
@@ -181,11 +188,17 @@ impl Joined {
                 return Ok(link.to_string().into());
             }
             Call::Headway => return Ok(client.headway().into()),
-            Call::TakeOutbox => {
-                let outbox = self.game.as_mut().and_then(|it| it.take_outbox());
-                return Ok(json!(outbox.map(|it| blobs.add(&it))));
+            Call::Player => return Ok(json!(self.game()?.player())),
+            Call::TakeRecords => {
+                let (records, has_changed) = self.game()?.take_records();
+                let records = Vec::from_iter(records.iter().map(|(id, it)| (id, blobs.add(it))));
+                return Ok(json!({ "records": records, "has_changed": has_changed }));
             }
-            Call::MergeOutbox => self.game.iter_mut().for_each(|it| it.merge_outbox(data)),
+            Call::Stored(ids, is_stored) => {
+                self.game()?.on_stored(&Vec::from_iter(ids.into_iter().map(MoveId)), is_stored)
+            }
+            Call::Adopt => return Ok(self.game()?.adopt(data)?.into()),
+            Call::Fold => return Ok(json!(blobs.add(&self.game()?.fold()))),
             Call::Link => return Ok(client.link().to_string().into()),
             Call::Open(opening) => {
                 let (seed, outbox) = secret(data)?;
@@ -198,11 +211,15 @@ impl Joined {
                     seed,
                 )?;
                 client.heed_time();
-                return Ok(json!(self.game.insert(game).player()));
+                self.game = Some(game);
             }
             Call::Id | Call::Join(_) | Call::Game => return Err(bad_request("no game is open")),
         }
         Ok(Value::Null)
+    }
+
+    fn game(&mut self) -> Result<&mut ClientSession, Problem> {
+        self.game.as_mut().ok_or_else(|| bad_request("no game is open"))
     }
 
     fn turn(&mut self, now: Time, today: Date, blobs: &mut Blobs) -> Value {

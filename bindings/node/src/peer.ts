@@ -373,6 +373,8 @@ export interface Call {
   (request: Record<string, unknown>, extra?: Abortable & { data?: Uint8Array }): Promise<{ ok: any; data: Buffer }>;
   /** A call of the game layer, which gives the shell its orders meanwhile. */
   game(verb: string, request: unknown, shell: (order: string) => string): any;
+  /** Only a page has this, since a member stores a move within its call. */
+  stored?(): Promise<Error | undefined> | undefined;
 }
 
 export function openBridge(): Call {

@@ -22,7 +22,7 @@ export type News =
   | { type: "unsaved"; value: string }
   | { type: "loaded"; position: number }
   | { type: "waiting"; cause: "joining" | "holding" | "gap" | "desync" | "recovery"; value: string }
-  | { type: "ready" };
+  | { type: "ready" | "stored" };
 
 /** A game's moves, as functions that take no `ctx`. */
 export type Moves<G> = {
@@ -133,6 +133,8 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
     const id = this.#ask("call", request);
     this.unsettled++;
     const outcome = new Promise<Outcome>((resolve, reject) => this.#open.set(id, { resolve, reject }));
+    // A page's storage answers later, and may have no room.
+    void this.#call.stored?.()?.then((failure) => failure && (this.#open.get(id)?.reject(failure), this.#open.delete(id)));
     outcome.catch(() => {}); // a game need not wait for its moves
     return outcome;
   }

@@ -73,6 +73,9 @@ impl Prediction {
         for waiting in
             outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= self.own)..)
         {
+            if outbox.unstored.contains(&waiting.id) {
+                break;
+            }
             self.own = Some(waiting.id);
             if let Body::Move(json) = &waiting.body {
                 guess(me, json)?;

@@ -48,6 +48,13 @@ impl Entry {
         out.extend(crc32fast::hash(&bytes).to_le_bytes());
     }
 
+    /// An outbox of this one entry.
+    pub fn alone(&self) -> Vec<u8> {
+        let mut bytes = PREFIXES[0].to_vec();
+        self.write(&mut bytes);
+        bytes
+    }
+
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
         let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
@@ -150,7 +157,8 @@ impl Outbox {
                 run.iter().map(|it| it.body.clone()).collect(),
             ),
         };
-        Vec::from_iter(&self.moves).chunk_by(is_joined).map(entry).collect()
+        let stored = self.moves.iter().filter(|it| !self.unstored.contains(&it.id));
+        Vec::from_iter(stored).chunk_by(is_joined).map(entry).collect()
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {

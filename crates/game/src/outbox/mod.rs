@@ -6,6 +6,7 @@
 #[cfg(feature = "member")]
 mod file;
 mod format;
+mod page;
 #[cfg(test)]
 mod tests;
 
@@ -64,8 +65,11 @@ pub(crate) struct Outbox {
     gone: VecDeque<u64>,
     /// Its world's name, or as much of that as is known.
     world: String,
-    /// With none, its owner [takes](Self::take_changed) the bytes.
     shelf: Option<Box<dyn Shelf>>,
+    /// A [page] has these in place of a shelf: the records that it has yet to take.
+    records: Option<Vec<(Option<MoveId>, Vec<u8>)>>,
+    /// The moves whose records a page has yet to store.
+    pub unstored: BTreeSet<MoveId>,
     /// Entries that the shelf lacks.
     unwritten: Vec<u8>,
     has_changed: bool,
@@ -88,12 +92,6 @@ impl Outbox {
         self.write(entry)?;
         self.moves.back_mut().expect("it was just made").past = Past::Unsent;
         Ok(MoveId(self.next_id))
-    }
-
-    /// Takes back the last move, unless it may have been sent.
-    pub fn retract(&mut self) -> bool {
-        self.has_changed = true;
-        self.moves.pop_back_if(|it| it.past == Past::Unsent).is_some()
     }
 
     /// Keeps a commitment, and drops those whose time has passed by `now_ms`.
@@ -132,7 +130,8 @@ impl Outbox {
         let mut envelopes = Vec::new();
         for index in from.saturating_sub(unsettled)..WINDOW as u64 {
             let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
-            let Some(it) = self.moves.get_mut(index as usize).filter(is_next) else { break };
+            let next = self.moves.get_mut(index as usize).filter(is_next);
+            let Some(it) = next.filter(|it| !self.unstored.contains(&it.id)) else { break };
             it.mark_sent();
             let (number, follows) = (it.number, if index == 0 { 0 } else { it.number - 1 });
             envelopes.push((number, wrap(Turn { number, follows, unsettled }, &it.body)));
@@ -183,11 +182,6 @@ impl Outbox {
         }
     }
 
-    /// Its bytes, if they have changed since the last call.
-    pub fn take_changed(&mut self) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.has_changed).then(|| self.encode())
-    }
-
     /// Makes a change that may be written later.
     fn note(&mut self, entry: Entry) {
         if self.shelf.is_some() {
@@ -208,6 +202,10 @@ impl Outbox {
 
     /// Makes a change only once it is on the disk.
     fn write(&mut self, entry: Entry) -> Result<(), GameError> {
+        if self.records.is_some() {
+            self.write_in_page(entry);
+            return Ok(());
+        }
         self.write_notes();
         let mut bytes = Vec::new();
         entry.write(&mut bytes);

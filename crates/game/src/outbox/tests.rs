@@ -410,3 +410,48 @@ fn a_power_cut_just_after_the_call_loses_no_move() {
     let left = Outbox::read(synced.try_iter().last().as_deref(), 0).unwrap().0.moves.len();
     assert_eq!(left, 2, "the move is lost");
 }
+
+/// Pages of one key share a storage whose writes end late or fail, and crash at any time.
+#[test]
+fn a_page_sends_each_stored_move_once_and_no_other() {
+    let open = |storage: &[Vec<u8>], seed| {
+        let mut tab = Tab::open(storage.first().map(|it| &it[..]), seed, None);
+        let outbox = &mut tab.game.player.outbox;
+        *outbox = std::mem::take(outbox).in_page();
+        storage.iter().skip(1).for_each(|it| _ = outbox.adopt(it).unwrap());
+        tab
+    };
+    for seed in 0..300 {
+        let (mut rng, mut log, mut storage) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+        let mut tabs = [(); 3].map(|()| (open(&[], rng.u64(..)), Vec::new()));
+        let mut stored = BTreeSet::new();
+        for step in 1..200 {
+            let (tab, unanswered) = &mut tabs[rng.usize(..3)];
+            let outbox = &mut tab.game.player.outbox;
+            match rng.u8(..12) {
+                0..3 => tab.play(step),
+                3..5 => {
+                    for (id, record) in outbox.take_records() {
+                        let is_stored = rng.u8(..4) > 0;
+                        let (made, _) = Outbox::read(Some(&record), 0).unwrap();
+                        stored.extend(is_stored.then(|| value(&made.moves[0].body.json())));
+                        storage.extend(is_stored.then_some(record));
+                        unanswered.push((id.unwrap(), is_stored));
+                    }
+                }
+                5..7 => unanswered.drain(..).for_each(|(id, it)| outbox.on_stored(&[id], it)),
+                7 => {
+                    storage.iter().for_each(|it| _ = outbox.adopt(it).unwrap());
+                    storage = vec![outbox.fold()];
+                }
+                8..10 => log.extend(tab.send()),
+                10 => tab.read(&log),
+                _ => (*tab, *unanswered) = (open(&storage, rng.u64(..)), Vec::new()),
+            }
+        }
+        let mut last = open(&storage, rng.u64(..));
+        last.finish(&mut log);
+        last.turns.sort();
+        assert_eq!(last.turns, Vec::from_iter(stored), "seed {seed}");
+    }
+}

@@ -21,18 +21,11 @@ pub struct ClientSession {
     engine: Engine,
     versions: [u32; 2],
     second: Second,
-    /// What the last call has put in the outbox, until that is sent.
-    last_made: Option<Made>,
-}
-
-enum Made {
-    Move,
-    Commitment([u8; 32]),
 }
 
 impl ClientSession {
     /// Opens a game with the JSON of an `Opening`. The client must have been started with a snapshot of
-    /// position 0 or later, and nobody else may read it. `outbox` is what [`Self::take_outbox`] last gave.
+    /// position 0 or later, and nobody else may read it. `outbox` is the oldest of the stored records.
     pub fn open(
         client: &Client,
         identity: &Identity,
@@ -46,8 +39,8 @@ impl ClientSession {
             Outbox::read(outbox, identities).map_err(|it| GameError::Disk(it.into()))?;
         let opening: Opening = parse(opening)?;
         let (versions, topics) = ([opening.0, opening.1], opening.topics()?);
-        let engine = Engine::new(client, identity, topics, outbox, seed);
-        Ok(Self { engine, versions, second: None, last_made: None })
+        let engine = Engine::new(client, identity, topics, outbox.in_page(), seed);
+        Ok(Self { engine, versions, second: None })
     }
 
     /// The player's account, and how many moves are in its outbox.
@@ -60,24 +53,31 @@ impl ClientSession {
         self.engine.on_output(client, now, output);
     }
 
-    /// The whole outbox, if it has changed. Store it within each call that makes a move or a commitment.
-    /// Any other write may fail or be lost, which at worst repeats or forgets an outcome.
-    pub fn take_outbox(&mut self) -> Option<Vec<u8>> {
-        self.engine.player.outbox.take_changed()
+    /// The records to store, each with its move's ID, and whether the outbox has changed in any other way.
+    pub fn take_records(&mut self) -> (Vec<(Option<MoveId>, Vec<u8>)>, bool) {
+        let outbox = &mut self.engine.player.outbox;
+        (outbox.take_records(), outbox.take_changed())
     }
 
-    /// Adopts the moves in an outbox that another session has written to the same storage.
-    pub fn merge_outbox(&mut self, bytes: &[u8]) {
-        let player = &mut self.engine.player;
-        if let Ok((other, _)) = Outbox::read(Some(bytes), 0) {
-            player.outbox.merge(other);
-            player.settle();
-        }
+    /// The records of these moves are on the disk, so they are predicted and sent. Or else they are dropped.
+    pub fn on_stored(&mut self, ids: &[MoveId], is_stored: bool) {
+        self.engine.player.outbox.on_stored(ids, is_stored);
     }
 
-    /// Publishes what is due. A move or a commitment can be retracted until this is called, or the next update.
+    /// Takes in a stored record of another session. Returns whether it had a move that this one lacked.
+    pub fn adopt(&mut self, record: &[u8]) -> Result<bool, GameError> {
+        let has_gained = self.engine.player.outbox.adopt(record)?;
+        self.engine.player.settle();
+        Ok(has_gained)
+    }
+
+    /// One record to replace all that it has made or adopted. To lose it at worst repeats or forgets an outcome.
+    pub fn fold(&mut self) -> Vec<u8> {
+        self.engine.player.outbox.fold()
+    }
+
+    /// Publishes what is due.
     pub fn send(&mut self, client: &mut Client, now: Time) {
-        self.last_made = None;
         self.engine.send(client, now);
     }
 
@@ -89,8 +89,7 @@ impl ClientSession {
         request: &str,
         shell: Shell<'_>,
     ) -> Result<String, GameError> {
-        let Self { engine, versions, second, last_made } = self;
-        let made = last_made.take();
+        let Self { engine, versions, second } = self;
         let host = &mut Remote::new(shell, *versions, second);
         let answer = match parse(request)? {
             Request::Update => {
@@ -106,20 +105,11 @@ impl ClientSession {
             Request::Predict => {
                 json!(engine.player.predict(host, std::iter::empty(), engine.time())?)
             }
-            Request::Play(json) => {
-                let id = engine.player.play(bytes(json))?;
-                *last_made = Some(Made::Move);
-                json!(id)
-            }
+            Request::Play(json) => json!(engine.player.play(bytes(json))?),
             Request::Commit(name, value) => {
-                let (value, time) = (value.get().as_bytes(), client.status().time);
-                *last_made = engine.player.commit(&name, value, time)?.map(Made::Commitment);
+                engine.player.commit(&name, value.get().as_bytes(), client.status().time)?;
                 json!(true)
             }
-            Request::Retract => json!(made.is_some_and(|it| match it {
-                Made::Move => engine.player.outbox.retract(),
-                Made::Commitment(id) => engine.player.outbox.commitments.remove(&id).is_some(),
-            })),
             Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
             Request::Heard(ids) => {
                 ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));

@@ -162,7 +162,6 @@ impl Table {
             Request::Commit(name, value) => {
                 json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)
             }
-            Request::Retract => json!(false),
             Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
             Request::Heard(ids) => {
                 ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));

@@ -68,8 +68,6 @@ enum Request {
     ShowTentative(bool),
     Play(Box<RawValue>),
     Commit(String, Box<RawValue>),
-    /// On a client, undoes the last call, which was a move or a commitment that could not be stored.
-    Retract,
     /// From now on, an outcome stays in the outbox until it is `Heard`, and not just until the next update.
     KeepOutcomes,
     Heard(Vec<u64>),

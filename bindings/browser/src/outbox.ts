@@ -1,0 +1,129 @@
+/** Keeps a game's outbox stored. `crates/game/src/outbox/page.rs` holds each move back until this says that it is. */
+
+import { Refused } from "./errors.js";
+import type { Records } from "./records.js";
+import { toBytes, toText } from "./storage.js";
+import type { Bytes, Span, Wasm } from "./wasm.js";
+
+/** Records that will be written together. */
+class Batch {
+  readonly ids: number[] = [];
+  readonly texts: string[] = [];
+  end!: (failure?: Refused) => void;
+  readonly ended = new Promise<Refused | undefined>((resolve) => (this.end = resolve));
+}
+
+export class Outbox {
+  /** The session's next news of the storage. */
+  readonly news: { type: "stored" | "unsaved"; value?: string }[] = [];
+  /** The stored records of which the game has all. */
+  #known = new Set<string>();
+  #batch?: Batch;
+  #writes = 0;
+  #needsFold = false;
+  /** Without locks, two tabs of a player can play at once. Each then makes the other's moves too, in case that closes. */
+  #otherTabs?: BroadcastChannel;
+
+  constructor(
+    private readonly name: string,
+    private readonly records: Records,
+    private readonly wasm: Wasm,
+    private readonly wake: () => void,
+  ) {}
+
+  /** Reads the storage. What it returns opens the game, or throws why the storage could not be read. */
+  async load(): Promise<(open: (outbox: Bytes) => unknown) => unknown> {
+    const texts = await this.records.load().catch((error) => new Refused("disk", `the stored moves cannot be read: ${error}`));
+    return (open) => {
+      if (texts instanceof Refused) throw texts;
+      open(toBytes(texts[0] ?? ""));
+      texts.slice(1).forEach((it) => this.#adopt(it));
+      [this.#known, this.#otherTabs] = [new Set(texts), new BroadcastChannel(`murmuration:${this.name}`)];
+      this.#otherTabs.onmessage = () => this.#fold();
+      addEventListener("pagehide", this.#add);
+      // Another tab must learn that its moves may now be sent from here.
+      this.#fold();
+      this.#otherTabs.postMessage(null);
+      return this.wasm("player").ok;
+    };
+  }
+
+  /** Starts to store what the game has changed. */
+  save(): void {
+    const { ok, bytes } = this.wasm("take_records");
+    for (const [id, span] of ok.records as [number | null, Span][]) {
+      this.#batch ??= new Batch();
+      this.#batch.texts.push(toText(bytes(span)));
+      if (id !== null) this.#batch.ids.push(id);
+    }
+    this.#needsFold ||= ok.has_changed;
+    queueMicrotask(() => this.#goOn());
+  }
+
+  /** Resolves once the last move is stored, or with the reason why it is dropped. */
+  stored(): Promise<Refused | undefined> | undefined {
+    return this.#batch?.ended;
+  }
+
+  /** Writes what is left with no wait for earlier writes, since the page may be closing. */
+  close(): void {
+    this.save();
+    this.#add();
+    removeEventListener("pagehide", this.#add);
+    this.#otherTabs?.close();
+    this.#otherTabs = undefined;
+  }
+
+  /** One write is under way at a time, so a slow disk gets larger batches. Moves go first. */
+  #goOn(): void {
+    if (this.#writes === 0) this.#add();
+    if (this.#writes > 0 || !this.#needsFold) return;
+    this.#needsFold = false;
+    let [whole, hasAdopted] = ["", false];
+    const folding = this.records.fold((texts) => {
+      for (const text of texts) if (!this.#known.has(text)) hasAdopted = this.#adopt(text) || hasAdopted;
+      const { ok: span, bytes } = this.wasm("fold");
+      return (whole = toText(bytes(span)));
+    });
+    // A fold that fails loses no move. The next visit may report an outcome again.
+    this.#write(folding, (error) => {
+      if (!error) this.#known = new Set([whole]);
+      if (hasAdopted) this.#otherTabs?.postMessage(null);
+    });
+  }
+
+  #fold(): void {
+    this.#needsFold = true;
+    this.#goOn();
+  }
+
+  readonly #add = (): void => {
+    const batch = this.#batch;
+    if (!batch) return;
+    this.#batch = undefined;
+    this.#write(this.records.add(batch.texts), (error) => {
+      const failure = error && new Refused("disk", `a move or a commitment could not be stored; free some of this site's storage (${error})`);
+      this.wasm({ stored: [batch.ids, !failure] });
+      if (!failure) batch.texts.forEach((it) => this.#known.add(it));
+      if (!failure) this.#otherTabs?.postMessage(null);
+      this.news.push(failure ? { type: "unsaved", value: failure.message } : { type: "stored" });
+      batch.end(failure);
+    });
+  };
+
+  #write(writing: Promise<void>, then: (error?: Error) => void): void {
+    this.#writes++;
+    void writing
+      .then(() => then(), then)
+      .finally(() => {
+        this.#writes--;
+        this.wake();
+        this.#goOn();
+      });
+  }
+
+  /** Returns whether it had a move that the game lacked. */
+  #adopt(text: string): boolean {
+    return this.wasm("adopt", toBytes(text)).ok;
+  }
+}
