@@ -165,7 +165,9 @@ impl Snapshots {
     pub fn needed(&self, me: PeerId, ledger: &Ledger) -> Vec<Offer> {
         let settled = self.compared(ledger).filter(|it| it.is_settled).map(|it| it.own).max();
         let last = self.desync(ledger).map(|it| it.own);
-        [settled, last, self.candidate(me, ledger)].into_iter().flatten().collect()
+        // A game that differs may compute its state again from there.
+        let agreed = self.compared(ledger).filter(|it| it.own == it.sealed).map(|it| it.own).max();
+        [settled, last, agreed, self.candidate(me, ledger)].into_iter().flatten().collect()
     }
 
     /// The game asks for a snapshot at or after this position. Returns the first that will do, and a note to append.

@@ -9,6 +9,7 @@ use murmuration_client::showdown::{Revealed, SHOWDOWN_PREFIX, Showdown, Stake, T
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::GameError;
 use crate::record::{Kind, Record, key, pack};
 use crate::vetting::vetted;
 
@@ -108,9 +109,10 @@ impl Record {
     }
 
     /// The first showdown of this name that still takes commitments.
-    pub fn showdown_named(&self, name: &str, now: Duration) -> Option<Bids> {
+    pub fn showdown_named(&self, name: &str, now: Duration) -> Result<Bids, GameError> {
         let mut all = self.under::<16>(&name_key(name)).filter_map(|it| self.bids(&it.0[8..]));
-        all.find(|it| now < it.terms.commit_by)
+        let none = || GameError::BadRequest(format!("no showdown named {name:?} is open"));
+        all.find(|it| now < it.terms.commit_by).ok_or_else(none)
     }
 
     /// Counts a commitment or a key. Returns by how many bytes that lengthens results.

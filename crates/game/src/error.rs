@@ -1,8 +1,7 @@
 //! Why a game cannot go on, or a call did nothing.
 
 #[cfg(feature = "member")]
-use murmuration::{Coded, ErrorCode, SnapshotError, StartError, Stopped};
-use murmuration_chain::types::Position;
+use murmuration::{Coded, ErrorCode, StartError, Stopped};
 use murmuration_client::Ended;
 
 use crate::envelope::MAX_MOVE_BYTES;
@@ -19,23 +18,11 @@ pub enum GameError {
     /// The client has stopped.
     #[error(transparent)]
     Client(Ended),
-    /// The world plays by a later version of the rules than this game has.
-    #[error(
-        "this world plays by version {needs} of the rules, and this game has only version {has}; update the game"
-    )]
-    NeedsUpdate {
-        /// The world's version.
-        needs: u32,
-        /// The game's newest.
-        has: u32,
-    },
-    /// The world, as far as this peer can get it, plays by a version that this game has dropped.
-    #[error(
-        "this world still needs version {0} of the rules, which this game lacks; keep that version in the game"
-    )]
-    NeedsOlderRules(u32),
-    /// The game could not start, save, load or migrate its state.
-    #[error("the game {0}")]
+    /// The session was opened after a cursor, and cannot give exactly the news that follows.
+    #[error("{0}; open the session without `after`, to go on from the present state")]
+    NewsLost(&'static str),
+    /// The game could not start, or load or migrate its state.
+    #[error("{0}")]
     Broken(String),
     /// An argument cannot be used.
     #[error("{0}")]
@@ -52,24 +39,10 @@ pub enum GameError {
     /// The outbox could not be read or written.
     #[error("cannot use the outbox: {0}")]
     Disk(String),
-    /// The state is too large for a snapshot.
-    #[error(transparent)]
-    #[cfg(feature = "member")]
-    Snapshot(std::sync::Arc<SnapshotError>),
     /// The peer could not be repaired and started again after the owner's recovery.
     #[error(transparent)]
     #[cfg(feature = "member")]
     Restart(std::sync::Arc<StartError>),
-    /// The check for determinism has found a fault.
-    #[error("the rules are not deterministic: at step {step} (position {position}), {fault}")]
-    Nondeterministic {
-        /// The step of the script, from 1. The start is step 0.
-        step: usize,
-        /// The last position by then.
-        position: Position,
-        /// What differed, and the usual causes.
-        fault: &'static str,
-    },
 }
 
 impl GameError {
@@ -83,16 +56,14 @@ impl Coded for GameError {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Stopped(stopped) => stopped.code(),
-            Self::NeedsUpdate { .. } | Self::NeedsOlderRules(_) => ErrorCode::OtherRules,
+            Self::NewsLost(_) => ErrorCode::UnknownHistory,
             Self::Broken(_) | Self::BadRequest(_) => ErrorCode::BadRequest,
             Self::Client(_) => ErrorCode::Stopped,
             Self::TooLarge => ErrorCode::TooLarge,
             Self::OutboxFull => ErrorCode::Busy,
             Self::InUse => ErrorCode::DirectoryInUse,
             Self::Disk(_) => ErrorCode::Disk,
-            Self::Snapshot(error) => error.code(),
             Self::Restart(error) => error.code(),
-            Self::Nondeterministic { .. } => ErrorCode::Desync,
         }
     }
 }

@@ -111,7 +111,7 @@ impl Game {
         native: Option<&Bytes>,
         only: Option<&Topic>,
     ) -> Result<Result<Self, String>, Halt> {
-        let manifest = stage.library.judge(module)?.map(|it| it.module.manifest().clone());
+        let manifest = stage.library.judge(module)?.map(|it| it.module().manifest().clone());
         let blank = manifest.and_then(|manifest| {
             let topics = topics_of(&manifest)?.into_iter().filter(|it| only.is_none() || it.as_ref() == only);
             Ok(Vec::from_iter(topics.map(|it| Replica::new(it, module, &manifest))))
@@ -160,7 +160,6 @@ impl Game {
     /// Has every topic take an activation now.
     pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
         _ = stage.library.judge(terms.module())?;
-        self.replicas.iter().try_for_each(|it| stage.library.get(it.module()).map(drop))?;
         self.quiet_until_ms = 0;
         let time_ms = self.clock.time_ms;
         self.replicas.iter_mut().try_for_each(|replica| {
@@ -169,6 +168,19 @@ impl Game {
                 it.activate(stage, terms)
             })
         })
+    }
+
+    /// Notes an activation whose event is at a later position, whatever has come of it.
+    pub fn note_rescue(&mut self, serial: u64, position: Position) {
+        self.replicas.iter_mut().for_each(|it| Arc::make_mut(it).head.activation = serial);
+        self.clock.rescued_at = position;
+    }
+
+    /// Whether it has had all events up to a position at this time, given the item that comes `next`. A game of one
+    /// topic may never be shown that position.
+    pub fn has_reached(&self, (position, time_ms): (Position, Option<u64>), next: Option<&Item>) -> bool {
+        let is_later = |it: &Item| it.place.position > position || time_ms.is_some_and(|at| millis(it.time) > at);
+        self.clock.position >= position || next.is_some_and(is_later)
     }
 
     /// Fires the next timer, if that comes before whatever happens at `time_ms`.
@@ -198,19 +210,16 @@ impl Game {
         };
         let mut is_patched = false;
         if let Some(place) = self.place_of(topic) {
-            let replica = &mut self.replicas[place];
-            let terms = Terms::in_event(stage.world, payload, replica.head.activation);
-            if let Some(terms) = terms.filter(|it| it.base.is_some()) {
-                if terms.serial > self.activation() {
-                    return Ok(Progress::Rescue(terms));
-                }
+            let terms = Terms::in_event(stage.world, payload, self.replicas[place].head.activation);
+            if let Some(terms) = terms.filter(|it| it.base.is_some() && it.serial > self.activation()) {
+                return Ok(Progress::Rescue(terms));
             }
             let (replica, terms) = (&mut self.replicas[place], terms.filter(|it| it.base.is_none()));
             stage.library.get(replica.module())?;
             terms.map(|it| stage.library.judge(it.module())).transpose()?;
             let timers_set = replica.head.timers_set;
             stage.on(replica, |it, stage| {
-                it.pass(position, time_ms, item.place.history.map_or(0, |it| it.0.into()));
+                it.pass(position, time_ms, item.place.history);
                 match (&item.delivery, terms) {
                     (_, Some(terms)) => it.activate(stage, terms),
                     (Delivery::Event(event), _) => it.event(stage, event),

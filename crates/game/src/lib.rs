@@ -1,73 +1,68 @@
-//! A multiplayer game from its state and rules alone. `docs/game-layer.md` is the guide.
+//! A multiplayer game from its rules alone. `docs/rules.md` is the reference.
 //!
-//! A game implements [`Rules`], and a [`Session`] does the rest: it applies every player's moves in the
-//! world's order, runs timers, takes and fetches snapshots, and gets across gaps, desyncs and recoveries.
-//! Its own player's moves happen exactly once, even through a crash.
+//! A world names a module of rules, and a session does the rest: it applies every player's moves in the world's
+//! order, runs timers, takes and fetches snapshots, and gets across gaps and recoveries. Its own player's moves
+//! happen exactly once, even through a crash.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `envelope`, `turns`, `bids`, `accounts`, `record`, `replica` | What every peer computes alike from the stream |
-//! | `outbox`, `sender` | The player's moves, on the disk and on their way |
-//! | `player` | One player's side of a game, on a member or on a client |
-//! | `engine`, `restore` | Keeping that in step with a member |
-//! | `topics` | The copies of a game that a member runs for its other topics |
-//! | `client` | Keeping it in step with a client, without I/O |
-//! | `tentative`, `prediction` | Showing moves before they are final |
-//! | `host` | All that those ask of a game, in any language |
-//! | `rules`, `native`, `saving`, `probe`, `session` | A game in Rust |
-//! | [`shell`] | A game in another language |
-//! | `check` | The check for determinism |
+//! | `game`, `replica`, `record`, `turns`, `bids`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
+//! | `library`, `inherit` | Calling a module's rules, and reading what native rules stored |
+//! | `engine` | Keeping a game in step with a member or a client, without I/O |
+//! | `player`, `outbox` | The player's moves, on the disk and on their way |
+//! | `screen`, `prediction` | What the program sees |
+//! | `member`, `client` | The engine's two links. A member's has a thread of its own |
+//! | [`shell`] | A session as JSON, for other languages |
+//! | `script` | Playing with no network |
 
 #![forbid(unsafe_code)]
 
 mod accounts;
-mod audit;
+mod activation;
+mod allowance;
 mod bids;
-mod check;
 mod client;
-mod context;
-#[cfg(feature = "member")]
 mod engine;
 mod envelope;
 mod error;
-mod fingerprint;
-mod host;
-mod native;
+mod game;
+mod inherit;
+mod library;
+#[cfg(feature = "member")]
+mod member;
 mod news;
 mod outbox;
 mod player;
 mod prediction;
 mod record;
 mod replica;
-#[cfg(feature = "member")]
-mod restore;
-mod rules;
-mod saving;
-#[cfg(feature = "member")]
-mod sender;
-#[cfg(feature = "member")]
-mod session;
-mod shallow;
+mod screen;
+mod script;
 pub mod shell;
-#[cfg(feature = "member")]
-mod signal;
-#[cfg(feature = "member")]
-mod tentative;
-#[cfg(test)]
-mod tests;
-#[cfg(feature = "member")]
-mod topics;
 mod turns;
+mod vetting;
 
-pub use check::{Checked, Script, check_determinism, player};
-pub use context::{Context, Illegal};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
 pub use error::GameError;
-pub use news::{MoveId, News, Outcome, Wait};
-pub use record::SNAPSHOT_STEP;
-pub use rules::{Patch, Patched, Rules, Versions};
+pub use game::SNAPSHOT_STEP;
+pub use library::Load;
 #[cfg(feature = "member")]
-pub use session::Session;
+pub use member::{JsonSession, Patch, until_module};
+pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
+pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
+pub use screen::{Opening, View};
+pub use script::{Played, Replay, Step, player, run_script};
 
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/game-layer.md")]
-struct Guide;
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn bytes_of(json: Box<serde_json::value::RawValue>) -> bytes::Bytes {
+    String::from(Box::<str>::from(json)).into()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,7 +1,6 @@
 //! The modules that a game has loaded, and how one rule is called.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use murmuration_chain::types::{PeerId, Position, Topic};
 use murmuration_module::{
@@ -75,38 +74,20 @@ impl Call<'_> {
         let input = (name, call, account, key, self.time_ms, self.position.0, topic, revealed);
         serde_json::to_vec(&input).ok()
     }
-}
 
-/// A module, with an instance for one thread.
-pub(crate) struct Rules {
-    pub module: Arc<Module>,
-    instance: Option<Instance>,
-}
-
-impl Rules {
-    pub fn new(module: Arc<Module>) -> Self {
-        Self { module, instance: None }
-    }
-
-    pub fn run(&mut self, state: &mut State, call: &Call, limits: Limits) -> Result<Ran, MachineError> {
-        let Some(input) = call.input() else {
+    pub fn run(&self, rules: &mut Instance, state: &mut State, limits: Limits) -> Result<Ran, MachineError> {
+        let Some(input) = self.input() else {
             let (timers, told, log) = Default::default();
             return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });
         };
-        let mut instance = self.instance.take().map_or_else(|| self.module.instance(), Ok)?;
-        let ran = match call.rule {
-            Rule::Migrate(_, Some(bytes)) => instance.inherit(state, &input, bytes.clone(), limits),
-            _ => instance.run(state, &input, limits),
-        }?;
-        // A large rule's memory never shrinks.
-        self.instance = (limits.memory_bytes <= Limits::RULE.memory_bytes).then_some(instance);
-        Ok(ran)
+        let inherited = if let Rule::Migrate(_, bytes) = self.rule { bytes.cloned() } else { None };
+        rules.run_inheriting(state, &input, limits, inherited)
     }
 }
 
 pub(crate) struct Library {
     load: Load,
-    modules: BTreeMap<ModuleId, Result<Rules, LoadError>>,
+    modules: BTreeMap<ModuleId, Result<Instance, LoadError>>,
 }
 
 impl Library {
@@ -118,13 +99,13 @@ impl Library {
     pub fn add(&mut self, file: &[u8]) -> ModuleId {
         let id = ModuleId::of(file);
         if !self.modules.get(&id).is_some_and(Result::is_ok) {
-            self.modules.insert(id, (self.load)(file).map(|it| Rules::new(it.into())));
+            self.modules.insert(id, (self.load)(file).map(|it| it.instance()));
         }
         id
     }
 
     /// The module, or else why every machine refuses it.
-    pub fn judge(&mut self, id: ModuleId) -> Result<Result<&mut Rules, String>, Halt> {
+    pub fn judge(&mut self, id: ModuleId) -> Result<Result<&mut Instance, String>, Halt> {
         match self.modules.get_mut(&id).ok_or(Halt::Needs(id))? {
             Ok(rules) => Ok(Ok(rules)),
             Err(error @ LoadError::Invalid(_)) => Ok(Err(error.to_string())),
@@ -132,8 +113,12 @@ impl Library {
         }
     }
 
-    pub fn get(&mut self, id: ModuleId) -> Result<&mut Rules, Halt> {
+    pub fn get(&mut self, id: ModuleId) -> Result<&mut Instance, Halt> {
         self.judge(id)?.map_err(Halt::Stuck)
+    }
+
+    pub fn has(&self, id: ModuleId) -> bool {
+        self.modules.contains_key(&id)
     }
 
     pub fn retain(&mut self, is_needed: impl Fn(ModuleId) -> bool) {

@@ -1,10 +1,13 @@
 //! What a session tells its game's screen.
 
+use std::str::FromStr;
+
 use bytes::Bytes;
 use murmuration_chain::types::{EventId, Position};
-use serde::Serialize;
+use murmuration_module::Entry;
+use serde::{Deserialize, Serialize};
 
-pub(crate) const GOING_BACK: &str = "the world has given up some moves, so this game is going back";
+use crate::GameError;
 
 /// Names one of the player's own moves, within one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -32,10 +35,12 @@ pub enum Wait {
     Holding,
     /// The stream lacks events, so it is fetching a snapshot.
     Gap,
-    /// Its state differs from the world's, so it is fetching that.
+    /// Its state differs from the world's. It computes that again, and goes on only if they then agree.
     Desync,
     /// The owner's recovery has given up moves that it applied, so it is going back.
     Recovery,
+    /// It lacks the world's module, or cannot run it.
+    Rules,
 }
 
 /// One thing that has happened. Until the next is taken, the state is as it was just afterwards.
@@ -58,7 +63,7 @@ pub enum News {
         outcome: Outcome,
     },
     /// Another player's move has arrived, and is in the predicted state. Either a [`Move`](Self::Move) with this
-    /// event confirms it, or it is withdrawn. Only a game that [asks](crate::Session::show_tentative) gets these.
+    /// event confirms it, or it is withdrawn. Only a game that [asks](crate::JsonSession::show_tentative) gets these.
     Tentative {
         /// Its event.
         event: EventId,
@@ -71,12 +76,14 @@ pub enum News {
     Withdrawn(EventId),
     /// One of this player's moves has left the outbox. That may be a move from before a crash.
     Settled {
-        /// What [`play`](crate::Session::play) returned.
+        /// What [`play`](crate::JsonSession::play) returned.
         id: MoveId,
         /// The move, or `null` for an activation.
         json: Bytes,
         /// Whether the rules took it.
         outcome: Outcome,
+        /// The position of its turn. It may be a later one, if the turn came before a snapshot that was loaded.
+        position: Position,
     },
     /// A player has joined or left, in a world with presence.
     Presence {
@@ -85,8 +92,15 @@ pub enum News {
         /// False for a leave.
         joined: bool,
     },
-    /// A rule has called [`tell`](crate::Context::tell) with this JSON.
+    /// A rule has called `tell` with this JSON.
     Told(Bytes),
+    /// These entries of the final state differ from what they were at the last such news. After
+    /// [`Loaded`](Self::Loaded) and [`Patched`](Self::Patched), any may.
+    Changed(Vec<Entry>),
+    /// A timer, `joined` or `left` has failed, and changed nothing. The words name the place in the rules.
+    Failed(String),
+    /// A rule has written this line to its log.
+    Logged(String),
     /// The state has been migrated to this version of the rules.
     Patched(u32),
     /// The state has been replaced by that at this position: a snapshot, or the world's beginning.
@@ -97,4 +111,69 @@ pub enum News {
     Waiting(Wait, String),
     /// The state has caught up with the world, and moves are being sent.
     Ready,
+}
+
+/// News, with its cursor if every peer has it alike.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// What has happened.
+    pub news: News,
+    /// Moves, joins, leaves, patches, failures and what rules tell have one.
+    pub cursor: Option<Cursor>,
+}
+
+/// Names one piece of a world's news, in one topic. The default comes before all.
+///
+/// Save its text with what the program has made of that news, and open the next session after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub(crate) count: u64,
+    position: Position,
+    /// A checksum of all news so far, which tells two histories apart.
+    checksum: u32,
+}
+
+impl Cursor {
+    /// The last position before that news, or else its own.
+    pub fn position(self) -> Position {
+        self.position
+    }
+
+    pub(crate) fn next(self, position: Position, time_ms: u64, news: &News) -> Self {
+        let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
+        [position.0, time_ms].iter().for_each(|it| checksum.update(&it.to_le_bytes()));
+        match news {
+            News::Move { account, json, outcome, .. } => {
+                let is_taken = [u8::from(*outcome == Outcome::Taken)];
+                [account.as_bytes(), json, &is_taken].iter().for_each(|it| checksum.update(it));
+            }
+            News::Presence { account, .. } => checksum.update(account.as_bytes()),
+            News::Told(json) => checksum.update(json),
+            _ => {}
+        }
+        Self { count: self.count.wrapping_add(1), position, checksum: checksum.finalize() }
+    }
+}
+
+impl std::fmt::Display for Cursor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}-{:08x}", self.position.0, self.count, self.checksum)
+    }
+}
+
+/// The empty text and `0` are the default.
+impl FromStr for Cursor {
+    type Err = GameError;
+
+    fn from_str(text: &str) -> Result<Self, GameError> {
+        let cursor = match *Vec::from_iter(text.trim().split('-')) {
+            ["" | "0"] => Some(Self::default()),
+            [position, count, checksum] if checksum.len() == 8 => (|| {
+                let (position, count) = (Position(position.parse().ok()?), count.parse().ok()?);
+                Some(Self { count, position, checksum: u32::from_str_radix(checksum, 16).ok()? })
+            })(),
+            _ => None,
+        };
+        cursor.ok_or_else(|| GameError::BadRequest(format!("{text:?} is not a cursor; pass one just as it came with news")))
+    }
 }

@@ -1,160 +1,90 @@
-//! One player's side of a game: what is the same on a member and on a client.
+//! One player's side of a game: who it is, and what it has to publish.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::gate::Gate;
-use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{Certificate, LedgerVersion, PeerId, Position, Post, Topic, World};
-use murmuration_client::Delivery;
+use murmuration_chain::types::{Certificate, PeerId, World};
 
-use crate::context::millis;
-use crate::envelope::{Body, MAX_MOVE_BYTES, Turn, mark, wrap};
-use crate::host::Host;
+use crate::envelope::{Body, MAX_MOVE_BYTES, Turn, wrap};
 use crate::outbox::{MAX_WAITING, Outbox};
-use crate::prediction::{Prediction, Shown};
-use crate::replica::Replica;
-use crate::turns::Turns;
-use crate::{GameError, MoveId, News};
+use crate::record::Record;
+use crate::turns::WINDOW;
+use crate::{GameError, MoveId, lock, millis};
 
-/// The world seals a snapshot within seconds, so this many of the game's own are enough to compare.
-pub(crate) const HASHES_KEPT: usize = 16;
-/// How many of their positions it remembers, which is enough for a long replay.
-const POSITIONS_KEPT: usize = 4096;
 /// Stands for the number of an event that is not a move.
 pub(crate) const UNNUMBERED: u64 = u64::MAX;
+/// A move that was short of steps is sent again after this much world time, and twice as much each time. The longest
+/// pause lets an account's credit grow to a whole rule's.
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(64)];
 
+/// The screen and the engine share this.
 pub(crate) struct Player {
+    pub world: World,
     pub id: PeerId,
     pub account: String,
-    pub replica: Replica,
-    pub outbox: Outbox,
-    pub prediction: Prediction,
-    /// The world's, as far as its peer knows for sure.
-    pub ledger_version: LedgerVersion,
-    /// The outcomes that the game has been given and has not come back from. With none, it says itself what it has heard.
-    pub handed_out: Option<Vec<MoveId>>,
+    pub outbox: Mutex<Outbox>,
     certificate: Option<Certificate>,
-    secrets: Secrets,
-    sent: Sent,
-    /// Where the state was loaded, and each snapshot's position since.
-    snapshots: VecDeque<Position>,
-}
-
-/// What a player's commitments are made from.
-pub(crate) struct Secrets {
-    /// Their keys follow from this, so it is the same in every session.
-    pub lasting: [u8; 32],
-    /// Their nonces follow from this.
-    pub random: [u8; 32],
+    /// The keys of its commitments follow from this, so it is the same in every session.
+    secret: [u8; 32],
 }
 
 /// What is accepted or on its way.
-#[derive(Default)]
-struct Sent {
+pub(crate) struct Sender {
     /// Each move before this number.
     moves_before: u64,
-    /// The account, and whether that was for the second edition.
-    account: Option<bool>,
+    has_sent_account: bool,
     showdown_events: BTreeSet<Bytes>,
+    /// How many moves may be on their way. It halves when the world defers one, and grows as they are settled.
+    window: usize,
+    pause: Duration,
+    /// When to send a deferred move again.
+    resume_at: Option<Duration>,
 }
 
 impl Player {
-    pub fn new(
-        (world, topic): (&World, Option<Topic>),
-        (id, certificate): (PeerId, Option<Certificate>),
-        secrets: Secrets,
-        outbox: Outbox,
-    ) -> Self {
+    pub fn new(world: &World, (id, certificate): (PeerId, Option<Certificate>), secret: [u8; 32], outbox: Outbox) -> Self {
         let mut certificate = certificate.filter(|it| Gate::new(world).check(id, it).is_ok());
         if let Some(it) = &mut certificate {
             it.account.take_if(|proof| proof.account_of(world, id).is_none());
         }
         let name = certificate.as_ref().and_then(|it| it.account.as_ref()?.account_of(world, id));
-        Self {
-            id,
-            account: name.map_or_else(|| id.to_string(), Into::into),
-            replica: Replica { topic, ..Replica::new(world.clone()) },
-            outbox,
-            prediction: Prediction::default(),
-            ledger_version: LedgerVersion::V0,
-            handed_out: Some(Vec::new()),
-            certificate,
-            secrets,
-            sent: Sent::default(),
-            snapshots: VecDeque::new(),
-        }
+        let account = name.map_or_else(|| id.to_string(), Into::into);
+        Self { world: world.clone(), id, account, outbox: outbox.into(), certificate, secret }
     }
 
-    pub fn position(&self) -> Position {
-        self.replica.passed
-    }
-
-    /// An event in the player's topic.
-    pub fn post(&self, payload: Bytes) -> Post {
-        Post { topic: self.replica.topic.clone(), payload }
-    }
-
-    pub fn unsettled(&self) -> usize {
-        self.outbox.moves.len()
-    }
-
-    pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
+    pub fn play(&self, json: Bytes) -> Result<MoveId, GameError> {
+        let mut outbox = lock(&self.outbox);
         if json.len() > MAX_MOVE_BYTES {
             return Err(GameError::TooLarge);
-        } else if self.unsettled() >= MAX_WAITING {
+        } else if outbox.moves.len() >= MAX_WAITING {
             return Err(GameError::OutboxFull);
         }
-        self.outbox.push(Body::Move(json))
+        outbox.push(Body::Move(json))
     }
 
-    /// Puts a commitment in the outbox, unless the player has made one. Returns the showdown's ID if so.
-    pub fn commit(
-        &mut self,
-        name: &str,
-        value: &[u8],
-        time: Duration,
-    ) -> Result<Option<[u8; 32]>, GameError> {
-        let (id, showdown) = self.replica.record.open_showdown(name, time)?;
-        showdown.check(Some(value)).map_err(GameError::bad_request)?;
-        if !showdown.players.is_empty() && !showdown.players.contains(&self.id) {
-            return Err(GameError::BadRequest(format!(
-                "this player is not in the showdown {name:?}"
-            )));
+    /// Puts a commitment in the outbox, unless the player has made one. The `nonce` must be random.
+    pub fn commit(&self, record: &Record, (name, value): (&str, &[u8]), time: Duration, nonce: [u8; 16]) -> Result<(), GameError> {
+        let bids = record.showdown_named(name, time)?;
+        bids.terms.check(Some(value)).map_err(GameError::bad_request)?;
+        if !bids.admits(record, self.id) {
+            return Err(GameError::BadRequest(format!("this player is not in the showdown {name:?}")));
         }
-        let tally = &self.replica.record.bids[&id].tally;
-        if self.outbox.commitments.contains_key(&tally.id) {
-            return Ok(None);
+        let mut outbox = lock(&self.outbox);
+        if outbox.commitments.contains_key(&bids.id) {
+            return Ok(());
         }
-        let Secrets { lasting, random } = &mut self.secrets;
-        *random = blake3::hash(random).into();
-        let event = tally.commitment(self.id, lasting, prefix(random), value);
-        self.outbox.commit(tally.id, (event, millis(showdown.commit_by)), millis(time))?;
-        Ok(Some(tally.id))
-    }
-
-    /// Whether no game of the first edition alone can be reading.
-    fn may_use_second_edition(&self) -> bool {
-        self.ledger_version >= LedgerVersion::V2 || self.replica.record.is_second_edition
-    }
-
-    fn marked(&self, payload: Bytes) -> Bytes {
-        let is_due = self.may_use_second_edition() && !self.replica.record.is_second_edition;
-        if is_due { mark(&payload) } else { payload }
+        let event = bids.tally(record, self.id).commitment(self.id, &self.secret, nonce, value);
+        outbox.commit(bids.id, (event, millis(bids.terms.commit_by)), millis(time))
     }
 
     /// What the world must be shown before the player's moves count for its account.
-    fn unshown_account(&self) -> Option<Body> {
-        let (certificate, record) = (self.certificate.as_ref()?, &self.replica.record);
-        let name = record.accounts.get(&self.id).filter(|_| !record.has_void_account(self.id));
-        let differs = name != certificate.account.map(|_| &self.account);
-        if !self.may_use_second_edition() {
-            return certificate
-                .account
-                .filter(|_| differs)
-                .map(|it| Body::Account(it.into(), None));
-        }
+    fn unshown_account(&self, record: &Record) -> Option<Body> {
+        let certificate = self.certificate.as_ref()?;
+        let name = record.name(self.id).filter(|_| !record.has_void_account(self.id));
+        let differs = name.as_ref() != certificate.account.map(|_| &self.account);
         // Without a renewal's date, anyone could void the account with a ban that the renewal has lifted.
         let is_renewed = name.is_some() && record.is_news(self.id, certificate.into());
         (differs || is_renewed).then(|| match certificate.account {
@@ -164,145 +94,67 @@ impl Player {
     }
 
     /// Fails if the world would never count the player's moves for its account. A ban is for its peer to report.
-    pub fn check_account(&self) -> Result<(), GameError> {
-        let last = self.replica.record.standings.get(&self.id).filter(|it| !it.is_ban);
+    pub fn check_account(&self, record: &Record) -> Result<(), GameError> {
+        let last = record.standing(self.id).filter(|it| !it.is_ban);
         let is_old = |it: &Certificate| last.is_some_and(|last| it.validity.issued <= last.issued);
-        if self.certificate.as_ref().is_some_and(is_old) && self.unshown_account().is_some() {
+        if self.certificate.as_ref().is_some_and(is_old) && self.unshown_account(record).is_some() {
             return Err(GameError::bad_request(
                 "a later certificate has changed this key's account; use its newest certificate",
             ));
         }
         Ok(())
     }
+}
 
-    /// The events to publish for the player's account or else its moves, with their numbers.
-    pub fn take_envelopes(&mut self) -> Vec<(u64, Bytes)> {
-        if let Some(body) = self.unshown_account() {
-            let edition = self.may_use_second_edition();
-            let is_due = self.sent.account.replace(edition) != Some(edition);
-            return Vec::from_iter(
-                is_due.then(|| (UNNUMBERED, self.marked(wrap(Turn::ANY, &body)))),
-            );
+impl Default for Sender {
+    fn default() -> Self {
+        let (moves_before, has_sent_account, showdown_events, resume_at) = Default::default();
+        Self { moves_before, has_sent_account, showdown_events, window: WINDOW, pause: PAUSES[0], resume_at }
+    }
+}
+
+impl Sender {
+    /// The events that are due, with their numbers. The stream must have been read up to `time`.
+    pub fn take(&mut self, player: &Player, record: &Record, time: Duration) -> Vec<(u64, Bytes)> {
+        let account = player.unshown_account(record);
+        let mut outbox = lock(&player.outbox);
+        let closed = record.showdowns_of(player.id).filter(|it| time >= it.terms.commit_by);
+        let mut due = BTreeSet::from_iter(closed.filter_map(|it| it.tally(record, player.id).opening(player.id, &player.secret)));
+        for (id, (event, by_ms)) in outbox.commitments.iter().filter(|_| account.is_none()) {
+            let is_awaited = || record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account));
+            due.extend((millis(time) < *by_ms && is_awaited()).then(|| event.clone()));
         }
-        self.sent.account = None;
-        let envelopes = self.outbox.envelopes_from(self.sent.moves_before);
-        if let Some((last, _)) = envelopes.last() {
-            self.sent.moves_before = last.saturating_add(1);
+        let sent = std::mem::replace(&mut self.showdown_events, due);
+        let mut events = Vec::from_iter(self.showdown_events.difference(&sent).map(|it| (UNNUMBERED, it.clone())));
+        let has_sent_account = std::mem::replace(&mut self.has_sent_account, account.is_some());
+        if let Some(body) = account {
+            events.extend((!has_sent_account).then(|| (UNNUMBERED, wrap(Turn::ANY, &body))));
+        } else if self.resume_at.is_none_or(|it| it <= time) {
+            let from = if self.resume_at.take().is_some() { 0 } else { self.moves_before };
+            let envelopes = outbox.envelopes_from(from, self.window);
+            self.moves_before = envelopes.last().map_or(from, |it| it.0.saturating_add(1));
+            events.extend(envelopes);
         }
-        envelopes.into_iter().map(|(number, payload)| (number, self.marked(payload))).collect()
+        events
     }
 
-    /// The commitments and keys to publish. The stream must have been read up to `time`.
-    pub fn take_showdown_events(&mut self, time: Duration) -> Vec<Bytes> {
-        let due = BTreeSet::from_iter(self.replica.record.bids.values().filter_map(|bids| {
-            if time >= bids.tally.terms.commit_by {
-                return bids.tally.opening(self.id, &self.secrets.lasting);
-            }
-            let (event, _) = self.outbox.commitments.get(&bids.tally.id)?;
-            let is_due = bids.awaits(self.id, &self.account) && self.unshown_account().is_none();
-            is_due.then(|| self.marked(event.clone()))
-        }));
-        let sent = std::mem::replace(&mut self.sent.showdown_events, due);
-        self.sent.showdown_events.difference(&sent).cloned().collect()
-    }
-
-    /// The moves from this number on, and the account, may not have been accepted.
+    /// The moves from this number on may not have been accepted, nor may any other event.
     pub fn send_again(&mut self, from: u64) {
-        (self.sent.moves_before, self.sent.account) = (self.sent.moves_before.min(from), None);
+        (self.moves_before, self.has_sent_account) = (self.moves_before.min(from), false);
+        self.showdown_events.clear();
     }
 
-    /// Nor may its commitments and keys.
-    pub fn send_all_again(&mut self, from: u64) {
-        self.send_again(from);
-        self.sent.showdown_events.clear();
-    }
-
-    /// Brings the host's second state up to date. It returns false if the final state will do.
-    pub fn predict<'a>(
-        &mut self,
-        host: &mut dyn Host,
-        others: impl ExactSizeIterator<Item = Shown<'a>>,
-        time: Duration,
-    ) -> Result<bool, GameError> {
-        let (present, has_state) =
-            ((self.id, &*self.account, time), self.replica.record.version > 0);
-        Ok(has_state
-            && self.prediction.refresh(host, &self.replica, (&self.outbox, others), present)?)
-    }
-
-    /// Applies an item whose timers have fired. Returns the snapshot of its position, if one is due.
-    pub fn apply(
-        &mut self,
-        host: &mut dyn Host,
-        time_ms: u64,
-        delivery: &Delivery,
-    ) -> Result<Option<Bytes>, GameError> {
-        let replica = &mut self.replica;
-        replica.passed = match delivery {
-            Delivery::Event(it) => it.position,
-            Delivery::Presence(it) => it.position,
-            Delivery::Time(_) | Delivery::Gap(_) => replica.passed,
-        };
-        match delivery {
-            Delivery::Event(it) if replica.takes(it) => replica.event(host, time_ms, it)?,
-            Delivery::Presence(it) if replica.topic.is_none() => {
-                replica.presence(host, time_ms, *it)?
-            }
-            _ => return Ok(None),
-        }
-        self.prediction.expire();
-        Ok(self.replica.snapshot.take())
-    }
-
-    /// Reports the moves that have had their turn.
-    pub fn settle(&mut self) {
-        let (none, Replica { record, news, .. }) = (Turns::default(), &mut self.replica);
-        let before = self.outbox.moves.len();
-        self.outbox.settle(record.players.get(&self.id).unwrap_or(&none), news);
-        if self.outbox.moves.len() < before {
-            self.prediction.expire();
+    /// The world has had too few steps for the move with this number, and so has passed over those behind it.
+    pub fn on_deferred(&mut self, number: u64, time: Duration) {
+        if self.resume_at.is_none() {
+            let passed_over = self.moves_before.saturating_sub(number).min(self.window as u64);
+            self.window = (passed_over as usize / 2).max(self.window / 4).max(1);
+            self.resume_at = Some(time + self.pause);
+            self.pause = (2 * self.pause).min(PAUSES[1]);
         }
     }
 
-    /// The next news for the game.
-    pub fn take_news(&mut self) -> Option<News> {
-        let news = self.replica.news.pop_front()?;
-        if let (News::Settled { id, .. }, Some(handed_out)) = (&news, &mut self.handed_out) {
-            handed_out.push(*id);
-        }
-        Some(news)
-    }
-
-    /// The game has come back, so it has dealt with the news that it was given.
-    pub fn acknowledge(&mut self) {
-        let ids = self.handed_out.iter_mut().flat_map(|it| it.drain(..));
-        ids.for_each(|it| self.outbox.hear(it));
-    }
-
-    /// A snapshot was taken at the present position.
-    pub fn note_snapshot(&mut self) {
-        self.snapshots.truncate(POSITIONS_KEPT - 1);
-        self.snapshots.push_front(self.position());
-    }
-
-    /// Whether the game has passed this position and found no snapshot due. If the world has sealed one there, the
-    /// game has drifted, since the positions follow from the state.
-    pub fn has_skipped(&self, position: Position) -> bool {
-        self.snapshots.back().is_some_and(|oldest| (*oldest..=self.position()).contains(&position))
-            && !self.snapshots.contains(&position)
-    }
-
-    /// Checks that the snapshot which was just loaded is of the position that it was offered for.
-    pub fn check_loaded(&mut self, position: Position) -> Result<(), GameError> {
-        self.prediction.expire();
-        (self.snapshots, self.outbox.judged_at) = ([position].into(), None);
-        let other = || GameError::Broken("was given a snapshot of another position".into());
-        (position == self.position()).then_some(()).ok_or_else(other)
-    }
-
-    /// The game has caught up with the world.
-    pub fn become_ready(&mut self) {
-        self.send_all_again(0);
-        self.replica.news.push_back(News::Ready);
+    pub fn on_settled(&mut self) {
+        (self.window, self.pause) = (WINDOW.min(self.window + 1), PAUSES[0]);
     }
 }

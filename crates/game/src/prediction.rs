@@ -1,86 +1,81 @@
 //! The state as it will probably be: the final one, with the moves that are on their way.
 //!
-//! It is computed only when it is asked for, and nothing of it reaches the final state.
-
-use std::time::Duration;
+//! Nothing of it reaches the final state. Until that next changes, new moves are put last, so a frame pays only for those.
 
 use bytes::Bytes;
 use murmuration_chain::types::PeerId;
+use murmuration_module::{Instance, Limits, State};
 
-use crate::envelope::Body;
-use crate::host::{Call, Host, Occasion};
-use crate::outbox::Outbox;
-use crate::replica::Replica;
-use crate::{GameError, MoveId};
+use crate::allowance::RULE_STEPS;
+use crate::library::{Call, Rule};
+use crate::player::Player;
+use crate::{MoveId, View, millis};
+
+/// The steps for all of the others' moves on one final state, and for each of those. Anyone can send such moves, and
+/// no allowance holds them back yet.
+const OTHERS_STEPS: [u64; 2] = [50_000_000, 2_000_000];
 
 /// Another player's move that is not final, after its place among all that were shown.
-pub(crate) type Shown<'a> = (u64, PeerId, &'a Bytes);
+pub(crate) type Shown = (u64, PeerId, Bytes);
 
-#[derive(Default)]
+#[derive(Clone)]
 pub(crate) struct Prediction {
-    /// Whether the host's second state rests on the present final one.
-    is_rebased: bool,
+    pub state: State,
+    pub base: View,
     /// The last of the player's moves that it has.
-    own: Option<MoveId>,
+    pub own: Option<MoveId>,
     /// It has the others' moves that were shown up to this one.
     others: u64,
+    others_steps: u64,
     moves: u64,
 }
 
 impl Prediction {
-    /// The final state has changed, or a move has been withdrawn.
-    pub fn expire(&mut self) {
-        *self = Self::default();
+    pub fn on(base: View) -> Self {
+        Self { state: base.state().clone(), base, own: None, others: 0, others_steps: 0, moves: 0 }
     }
 
-    /// Brings the host's second state up to date. It returns false if the final state will do.
-    ///
-    /// Until the final state next changes, new moves are put last, so a frame pays only for those.
-    pub fn refresh<'a>(
-        &mut self,
-        host: &mut dyn Host,
-        replica: &Replica,
-        (outbox, others): (&Outbox, impl ExactSizeIterator<Item = Shown<'a>>),
-        (me, my_account, now): (PeerId, &str, Duration),
-    ) -> Result<bool, GameError> {
-        if outbox.moves.is_empty() && others.len() == 0 && !host.follows_cheaply() {
-            return Ok(false);
-        }
-        if !self.is_rebased {
-            host.rebase(replica.record.version)?;
-            self.is_rebased = true;
-        }
-        if self.own.is_none() && !outbox.moves.is_empty() && replica.is_stranger(me) {
-            host.guess(
-                &mut Occasion { account: my_account.into(), ..replica.occasion(Some(me)) },
-                &Call::Joined,
-            )?;
-        }
-        let mut guess = |player, json: &Bytes| {
-            self.moves += 1;
-            let position = replica.record.position + self.moves;
-            let mut at = Occasion { now, position, ..replica.occasion(Some(player)) };
-            if player == me {
-                at.account = my_account.into();
-            }
-            host.guess(&mut at, &Call::Move(json.clone()))
-        };
-        let known = self.others;
-        for (serial, player, json) in others.filter(|it| it.0 > known) {
+    /// Returns the steps that it took. A machine that fails here will say so when the move is final.
+    fn guess(&mut self, rules: &mut Instance, player: (PeerId, &str), rule: Rule, steps: u64) -> u64 {
+        let Some(replica) = &self.base.replica else { return 0 };
+        self.moves += u64::from(matches!(rule, Rule::Move(_)));
+        let (time_ms, position) = (millis(self.base.time), self.base.position + self.moves);
+        let call = Call { rule, player: Some(player), time_ms, position, topic: replica.topic.as_ref() };
+        let ran = call.run(rules, &mut self.state, Limits { steps, ..Limits::RULE });
+        RULE_STEPS + ran.map_or(steps, |it| it.steps)
+    }
+
+    pub fn add_others(&mut self, rules: &mut Instance, shown: Vec<Shown>) {
+        let (known, Some(replica)) = (self.others, self.base.replica.clone()) else { return };
+        for (serial, player, json) in shown.into_iter().filter(|it| it.0 > known) {
             self.others = self.others.max(serial);
-            guess(player, json)?;
-        }
-        for waiting in
-            outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= self.own)..)
-        {
-            if outbox.unstored.contains(&waiting.id) {
-                break;
-            }
-            self.own = Some(waiting.id);
-            if let Body::Move(json) = &waiting.body {
-                guess(me, json)?;
+            if self.others_steps < OTHERS_STEPS[0] {
+                let account = replica.record.account(player);
+                self.others_steps += self.guess(rules, (player, &account), Rule::Move(&json), OTHERS_STEPS[1]);
             }
         }
-        Ok(true)
+    }
+
+    /// Adds the player's moves that it lacks, and begins none after so many `steps`. Returns whether it has them all.
+    pub fn add_own<'a>(
+        &mut self,
+        rules: &mut Instance,
+        player: &Player,
+        moves: impl Iterator<Item = &'a (MoveId, Bytes)>,
+        mut steps: u64,
+    ) -> bool {
+        let me = (player.id, &*player.account);
+        for (id, json) in moves {
+            if steps == 0 {
+                return false;
+            }
+            let is_stranger = || self.base.replica.iter().any(|it| it.is_stranger(&player.world, player.id));
+            if self.own.is_none() && is_stranger() {
+                self.guess(rules, me, Rule::Joined, Limits::RULE.steps);
+            }
+            self.own = Some(*id);
+            steps = steps.saturating_sub(self.guess(rules, me, Rule::Move(json), Limits::RULE.steps));
+        }
+        true
     }
 }

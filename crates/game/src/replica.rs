@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Event, PeerId, Position, Topic, World};
+use murmuration_chain::types::codec::prefix;
+use murmuration_chain::types::{Event, HistoryId, PeerId, Position, Topic, World};
 use murmuration_client::showdown::{Showdown, Tally};
 use murmuration_module::{Failure, Limits, Manifest, ModuleId, Ran, State, Verdict};
 use serde::{Deserialize, Serialize};
@@ -38,13 +39,15 @@ pub(crate) struct Replica {
 pub(crate) struct Head {
     pub module: [u8; 32],
     pub version: u32,
+    /// A hash of the game's topics, which never change.
+    topics: u64,
     /// The serial number of the last activation.
     pub activation: u64,
     pub position: Position,
     /// The time of the last position or timer.
     pub time_ms: u64,
-    /// The history of the last position.
-    pub history: u64,
+    /// The history of the last position, if it has had one.
+    pub history: Option<HistoryId>,
     pub timers_set: u64,
     /// That of its last news.
     pub cursor: Cursor,
@@ -69,16 +72,21 @@ pub(crate) enum Note {
     Activated(u64, Outcome),
 }
 
+fn hash_of_topics(topics: &[String]) -> u64 {
+    u64::from_le_bytes(prefix(blake3::hash(&pack(&topics)).as_bytes()))
+}
+
 impl Replica {
     /// One with no state and no record, which is about to be [started](Self::start) or to inherit them.
     pub fn new(topic: Option<Topic>, module: ModuleId, manifest: &Manifest) -> Self {
         let head = Head {
             module: module.0,
             version: manifest.version,
+            topics: hash_of_topics(&manifest.topics),
             activation: 0,
             position: Position(0),
             time_ms: 0,
-            history: 0,
+            history: None,
             timers_set: 0,
             cursor: Cursor::default(),
             pools: Pools::new(manifest.topics.len()),
@@ -109,13 +117,15 @@ impl Replica {
         module: ModuleId,
         inherited: Option<&Bytes>,
     ) -> Result<Result<(), String>, Halt> {
-        let Manifest { version, tables, .. } = match stage.library.judge(module)? {
-            Ok(rules) => rules.module.manifest().clone(),
+        let Manifest { version, tables, topics, .. } = match stage.library.judge(module)? {
+            Ok(rules) => rules.module().manifest().clone(),
             Err(why) => return Ok(Err(why)),
         };
         let from = self.head.version;
         if version < from {
             return Ok(Err(format!("the world plays by version {from}, and this module is version {version}")));
+        } else if hash_of_topics(&topics) != self.head.topics {
+            return Ok(Err("a patch must list the same topics as the rules before it, in the same order".into()));
         }
         let mut next = self.clone();
         (next.head.module, next.head.version) = (module.0, version);
@@ -131,13 +141,7 @@ impl Replica {
 
     /// Takes an activation that is new and has the owner's signature.
     pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
-        let topics = stage.library.get(self.module())?.module.manifest().topics.clone();
-        let result = match stage.library.judge(terms.module())? {
-            Ok(rules) if rules.module.manifest().topics != topics => {
-                Err("a patch must list the same topics as the rules before it".into())
-            }
-            _ => self.migrate(stage, terms.module(), None)?,
-        };
+        let result = self.migrate(stage, terms.module(), None)?;
         self.head.activation = terms.serial;
         let outcome = result.map_or_else(Outcome::Illegal, |()| Outcome::Taken);
         stage.notes.push(Note::Activated(terms.serial, outcome));
@@ -145,12 +149,12 @@ impl Replica {
     }
 
     /// Goes on to a position. A recovery may have given up keys that opened bids, so it leaves no showdown open.
-    pub fn pass(&mut self, position: Position, time_ms: u64, history: u64) {
+    pub fn pass(&mut self, position: Position, time_ms: u64, history: Option<HistoryId>) {
         (self.head.position, self.head.time_ms) = (position, time_ms);
-        if history > self.head.history {
-            self.head.history = history;
+        if self.head.history.is_some() && history > self.head.history {
             self.record.close_all_showdowns();
         }
+        self.head.history = self.head.history.max(history).or(Some(HistoryId(0)));
     }
 
     pub fn fire(&mut self, stage: &mut Stage, id: TimerId) -> Result<(), Halt> {
@@ -317,7 +321,7 @@ impl Replica {
     fn call(&mut self, stage: &mut Stage, rule: Rule, player: Option<PeerId>, limits: Limits) -> Result<Ran, Halt> {
         let (account, Head { time_ms, position, .. }) = (player.map(|it| self.record.account(it)), self.head);
         let call = Call { rule, player: player.zip(account.as_deref()), time_ms, position, topic: self.topic.as_ref() };
-        Ok(stage.library.get(self.module())?.run(&mut self.state, &call, limits)?)
+        Ok(call.run(stage.library.get(self.module())?, &mut self.state, limits)?)
     }
 
     /// Sets a rule's timers and tells its news, or else returns why it was not taken.

@@ -13,10 +13,11 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use murmuration_chain::types::Position;
 
 use self::format::Entry;
 use crate::envelope::{Body, Turn, wrap};
-use crate::turns::{Fate, LAP, Turns, WINDOW, lap_past};
+use crate::turns::{Fate, LAP, Turns, lap_past};
 use crate::{GameError, MoveId, News, Outcome};
 
 pub(crate) const MAX_WAITING: usize = 65_536;
@@ -94,6 +95,18 @@ impl Outbox {
         Ok(MoveId(self.next_id))
     }
 
+    /// An ID that no move has, for something else that is settled as one.
+    #[cfg(feature = "member")]
+    pub fn spare_id(&mut self) -> MoveId {
+        self.next_id += 1;
+        MoveId(self.next_id)
+    }
+
+    /// No move before this one is waiting.
+    pub fn first_waiting(&self) -> MoveId {
+        self.moves.front().map_or(MoveId(self.next_id + 1), |it| it.id)
+    }
+
     /// Keeps a commitment, and drops those whose time has passed by `now_ms`.
     pub fn commit(&mut self, id: [u8; 32], it: Commitment, now_ms: u64) -> Result<(), GameError> {
         self.commitments.retain(|_, (_, by_ms)| now_ms < *by_ms);
@@ -125,10 +138,10 @@ impl Outbox {
     ///
     /// Only consecutive numbers go together. Another outbox's turn between two numbers would let the second
     /// overtake the first.
-    pub fn envelopes_from(&mut self, from: u64) -> Vec<(u64, Bytes)> {
+    pub fn envelopes_from(&mut self, from: u64, window: usize) -> Vec<(u64, Bytes)> {
         let Some(unsettled) = self.moves.front().map(|it| it.number) else { return Vec::new() };
         let mut envelopes = Vec::new();
-        for index in from.saturating_sub(unsettled)..WINDOW as u64 {
+        for index in from.saturating_sub(unsettled)..window as u64 {
             let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
             let next = self.moves.get_mut(index as usize).filter(is_next);
             let Some(it) = next.filter(|it| !self.unstored.contains(&it.id)) else { break };
@@ -144,7 +157,7 @@ impl Outbox {
     }
 
     /// Reports the moves that have had their turn, and gives a later lap to those that were overtaken.
-    pub fn settle(&mut self, turns: &Turns, news: &mut VecDeque<News>) {
+    pub fn settle(&mut self, turns: &Turns, position: Position, news: &mut Vec<News>) {
         let (last, before) = (turns.last(), self.judged_at.replace(turns.last()));
         if before == Some(last) {
             return;
@@ -158,7 +171,7 @@ impl Outbox {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
         for (&id, (it, outcome)) in self.unheard.range(MoveId(self.reported + 1)..) {
-            news.push_back(News::Settled { id, json: it.body.json(), outcome: outcome.clone() });
+            news.push(News::Settled { id, json: it.body.json(), outcome: outcome.clone(), position });
             self.reported = id.0;
         }
     }

@@ -1,0 +1,109 @@
+//! All that the engine asks of a member or a client. No call waits for the network.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use murmuration_chain::types::{EventId, Offer, Position, Post, Topic};
+use murmuration_client::{Bookmark, Item};
+use murmuration_module::ModuleId;
+
+use crate::game::Game;
+use crate::prediction::Shown;
+use crate::replica::{Note, Replica, Stage};
+use crate::{GameError, News, Wait};
+
+/// Where to read from. All but the last give an [`Input::Origin`] first.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Start {
+    /// The game's own newest snapshot, or else the world's, or else the beginning.
+    Newest,
+    /// A snapshot from this position on, however long that takes.
+    AtLeast(Position),
+    /// One of the game's own before this position, or else the beginning.
+    Before(Position),
+    /// The same, and one that the world has sealed if it can be.
+    Agreed(Position),
+    /// The items after a place that the game has.
+    After(Bookmark),
+}
+
+pub(crate) enum Input {
+    /// A snapshot, or else the world's beginning. The items after it follow.
+    Origin(Bookmark, Option<Bytes>),
+    Item(Item),
+    /// The owner's recovery has given up something that was read. Nothing follows until a restart.
+    GivenUp,
+}
+
+/// The world has another state at a position than this game had.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Dispute {
+    pub position: Position,
+    /// That position's time, for a game of one topic.
+    pub time_ms: Option<u64>,
+    pub rival: Rival,
+    /// If not, games are split and nobody knows which is right.
+    pub is_sealed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rival {
+    Snapshot(Offer),
+    /// The hash of one topic's replica.
+    Replica([u8; 32]),
+}
+
+pub(crate) trait Link {
+    /// A monotonic clock.
+    fn now(&self) -> Duration;
+
+    fn restart(&mut self, start: Start);
+
+    fn read(&mut self) -> Result<Option<Input>, GameError>;
+
+    /// Why it is not live, unless it is.
+    fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError>;
+
+    /// Whether a game that has read up to a position, and perhaps all that there was, has caught up with it.
+    fn has_caught_up(&self, position: Position, is_idle: bool) -> bool;
+
+    /// Begins to fetch a module in place of any other, or gives it.
+    fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError>;
+
+    /// With `Err` some events may not have been accepted, of which this is the least number. With `Ok`, whether to publish now.
+    fn may_publish(&mut self) -> Result<bool, u64>;
+
+    fn publish(&mut self, events: Vec<(u64, Post)>);
+
+    /// The game has loaded a state, or has taken an item with a position. If a `snapshot` is due, that is how much of the
+    /// world's news the program must have handled before it is stored.
+    fn note(&mut self, game: &Game, item: Option<&Item>, snapshot: Option<u64>);
+
+    /// The dispute that stands, if there is one.
+    fn dispute(&mut self, stage: &mut Stage, game: &Game) -> Option<Dispute>;
+
+    /// The game has computed the disputed state again. If that is not the rival's, it returns what it has done about that.
+    fn settle(&mut self, dispute: Dispute, place: Bookmark, game: &Game) -> Result<(), String>;
+
+    // Only a member has the rest.
+
+    /// Makes sure that the outbox is that of this world and topic, which may be the game's default.
+    fn enter(&mut self, _topic: Option<&Topic>, _is_default: bool) -> Result<(), GameError> {
+        Ok(())
+    }
+
+    /// Does its own work, and adds its news. It has the game while that is ready. Returns whether a move was withdrawn.
+    fn tend(&mut self, _ready: Option<(&Game, &Replica)>, _news: &mut Vec<News>) -> bool {
+        false
+    }
+
+    /// An event has been applied, with these notes. Returns whether it was tentative.
+    fn confirm(&mut self, _event: EventId, _notes: &mut Vec<Note>) -> bool {
+        false
+    }
+
+    /// The others' moves to predict.
+    fn shown(&self, _replica: &Replica) -> Vec<Shown> {
+        Vec::new()
+    }
+}

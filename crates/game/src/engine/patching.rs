@@ -1,0 +1,150 @@
+//! The owner's side of an activation: trying it on a copy, signing it, and sending it until it is seen.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use murmuration_chain::types::{Identity, Post};
+use murmuration_module::ModuleId;
+
+use super::stuck::{Cause, UNCOVERED};
+use super::{Engine, Held, Link, Mode};
+use crate::activation::{Base, Terms};
+use crate::game::{Game, topics_of};
+use crate::library::Halt;
+use crate::player::UNNUMBERED;
+use crate::replica::{Note, Stage};
+use crate::{MoveId, News, Outcome};
+
+const NOT_STUCK: &str = "this game is not stuck, so activate without `rescue`";
+const STUCK: &str = "this game is stuck, and would never reach the activation. Activate with `rescue`, to have every \
+    game play all later moves again on the new rules";
+
+/// What the owner has asked for. Its peer has the module on the disk.
+pub(crate) struct Order {
+    pub id: MoveId,
+    pub owner: Identity,
+    pub module: Bytes,
+    pub rescue: bool,
+    /// The date in milliseconds. The serial number is no less, so that a recovery frees none to be used again.
+    pub date_ms: u64,
+}
+
+pub(super) struct Patching {
+    order: Order,
+    signed: Option<Signed>,
+}
+
+struct Signed {
+    terms: Terms,
+    events: Vec<Post>,
+    is_sent: bool,
+}
+
+impl Engine {
+    pub fn patch(&mut self, order: Order) {
+        // That may be the very module that the game lacks.
+        self.library.add(&order.module);
+        self.patches.push_back(Patching { order, signed: None });
+    }
+
+    pub fn refuse_patch(&mut self, id: MoveId, why: String) {
+        self.settle_patch(id, Outcome::Illegal(why));
+    }
+
+    fn settle_patch(&mut self, id: MoveId, outcome: Outcome) {
+        let (json, position) = (Bytes::from_static(b"null"), self.furthest());
+        self.feed.push(News::Settled { id, json, outcome, position });
+    }
+
+    pub(super) fn conclude_patch(&mut self, serial: u64, outcome: Outcome) {
+        let is_it = |it: &mut Patching| it.signed.as_ref().is_some_and(|it| it.terms.serial == serial);
+        if let Some(patching) = self.patches.pop_front_if(is_it) {
+            self.settle_patch(patching.order.id, outcome);
+        }
+    }
+
+    pub(super) fn review_patches(&mut self, has_caught_up: bool) {
+        let is_stuck = matches!(&self.mode, Mode::Stuck(it) if !matches!(it.cause, Cause::Lacks(id) if self.library.has(id)));
+        match self.patches.front().map(|it| it.signed.as_ref().map(|it| it.terms)) {
+            Some(Some(terms)) => {
+                // A snapshot may have taken the game past it, or another activation may have come first.
+                if let Some(head) = self.replica().map(|it| &it.head).filter(|it| it.activation >= terms.serial) {
+                    let other = || Outcome::Illegal("the world has gone on with another module".into());
+                    let outcome = if head.module == terms.module { Outcome::Taken } else { other() };
+                    self.conclude_patch(terms.serial, outcome);
+                }
+            }
+            Some(None) if self.sender.is_some() || (is_stuck && has_caught_up) => {
+                let order = self.patches.pop_front().expect("it was just seen").order;
+                match self.sign(&order) {
+                    Ok(signed) => self.patches.push_front(Patching { order, signed: Some(signed) }),
+                    Err(why) => self.refuse_patch(order.id, why),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn sign(&mut self, order: &Order) -> Result<Signed, String> {
+        let module = self.library.add(&order.module);
+        let (last, base) = self.base(order.rescue)?;
+        let terms = Terms { serial: order.date_ms.max(last.saturating_add(1)), module: module.0, base };
+        let words = |halt| match halt {
+            Halt::Needs(id) => format!("this game lacks the module {id}, so it cannot try the migration"),
+            Halt::Stuck(words) => words,
+        };
+        let mut topics = topics_of(self.library.get(module).map_err(words)?.module().manifest())?;
+        self.try_out(terms, module).map_err(words)??;
+        // A batch stops at its first failure, so an activation is settled only once every topic has had it.
+        topics.sort_by_key(|it| *it == self.topic);
+        let payload = terms.sign(&self.desk.player.world, &order.owner);
+        let events = topics.into_iter().map(|topic| Post { topic, payload: payload.clone() }).collect();
+        Ok(Signed { terms, events, is_sent: false })
+    }
+
+    /// The last serial number, and where an activation must take effect if not at its own position.
+    fn base(&self, rescue: bool) -> Result<(u64, Option<Base>), String> {
+        let (stuck, clock) = match (&self.mode, &self.held) {
+            (Mode::Stuck(it), Held::Game(game)) if !matches!(it.cause, Cause::Differs(_)) => (it, game.clock),
+            (Mode::Stuck(stuck), _) => (stuck, self.origin),
+            (_, Held::Game(game)) if !rescue => return Ok((game.activation(), None)),
+            _ => return Err(NOT_STUCK.into()),
+        };
+        let native = if let Held::Origin(Some(bytes)) = &self.held { Some(blake3::hash(bytes).into()) } else { None };
+        // If the founding's module has failed to start, no game has given any outcome.
+        let has_never_started = native.is_none() && self.desk.player.world.module().is_some();
+        let replays = rescue || (stuck.cause == Cause::NoRules && has_never_started);
+        if !replays && (stuck.cause != Cause::NoRules || stuck.has_moves) {
+            return Err(if stuck.cause == Cause::NoRules { UNCOVERED } else { STUCK }.into());
+        }
+        Ok((stuck.serial, Some(Base { position: clock.position, time_ms: clock.time_ms, native, replays })))
+    }
+
+    /// Runs the start or the migration on a copy, for every topic.
+    fn try_out(&mut self, terms: Terms, module: ModuleId) -> Result<Result<(), String>, Halt> {
+        let (desk, mut notes) = (Arc::clone(&self.desk), Vec::new());
+        let stage = &mut Stage { world: &desk.player.world, topic: None, library: &mut self.library, notes: &mut notes };
+        match &self.held {
+            Held::Origin(native) => return Ok(Game::begin(stage, module, native.as_ref(), None)?.map(drop)),
+            _ if terms.base.is_some_and(|it| it.position.0 == 0) => return Ok(Game::begin(stage, module, None, None)?.map(drop)),
+            Held::Game(game) => game.clone().activate(stage, terms)?,
+        }
+        let refusal = notes.into_iter().find_map(|it| match it {
+            Note::Activated(_, Outcome::Illegal(why)) => Some(why),
+            _ => None,
+        });
+        Ok(refusal.map_or(Ok(()), Err))
+    }
+
+    pub(super) fn send_patch(&mut self, link: &mut dyn Link) {
+        if let Some(Patching { signed: Some(signed), .. }) = self.patches.front_mut()
+            && !std::mem::replace(&mut signed.is_sent, true)
+        {
+            link.publish(signed.events.iter().map(|it| (UNNUMBERED, it.clone())).collect());
+        }
+    }
+
+    pub(super) fn send_patch_again(&mut self) {
+        self.patches.iter_mut().flat_map(|it| &mut it.signed).for_each(|it| it.is_sent = false);
+    }
+}

@@ -1,0 +1,203 @@
+//! What a game does when it cannot go on, and how it goes back.
+//!
+//! A game is *stuck* if it has no rules, lacks their module, cannot run them on this machine, or keeps getting another
+//! state than the world has sealed. It keeps its state, gives no outcomes, and reads ahead for a *rescue*: an activation
+//! that takes effect where the owner's own game stuck. Any game that meets one goes back to that base, moves to the new
+//! module there, and plays all later events on it. A game that native rules stored comes across in the same way.
+
+use bytes::Bytes;
+use murmuration_chain::types::Position;
+use murmuration_client::Delivery;
+use murmuration_module::ModuleId;
+
+use super::reading::{Trouble, stage};
+use super::{Dispute, Engine, Held, Link, Mode, Start};
+use crate::activation::{Base, Terms};
+use crate::envelope::{Body, unwrap};
+use crate::replica::Stage;
+use crate::{GameError, Wait};
+
+pub(super) const UNCOVERED: &str = "moves have been made since the stored game's last snapshot, and native rules \
+    may have settled them. Run the earlier program, wait for a minute and make one move, so that it takes a snapshot \
+    that covers them, and stop it. Or activate with `rescue`, to play them again on the new rules";
+
+pub(super) struct Stuck {
+    pub cause: Cause,
+    /// The mode to go on in, once it has the module that it lacks.
+    before: Box<Mode>,
+    /// How far it has read ahead.
+    pub seen: Position,
+    /// The serial number of the last activation up to there.
+    pub serial: u64,
+    /// Whether any move or bid lies in between.
+    pub has_moves: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// The world has no module, or that fails to start. Every game finds that alike.
+    NoRules,
+    Lacks(ModuleId),
+    Machine,
+    Differs(Dispute),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Rescue {
+    pub terms: Terms,
+    pub base: Base,
+    /// That of its event.
+    pub position: Position,
+    /// It could not make a game where there was none.
+    pub has_failed: bool,
+}
+
+fn is_move(payload: &Bytes) -> bool {
+    matches!(unwrap(payload), None | Some((_, Body::Move(_))))
+}
+
+impl Engine {
+    /// The last position that it has read.
+    pub(super) fn furthest(&self) -> Position {
+        if let Mode::Stuck(stuck) = &self.mode { stuck.seen } else { self.place.position }
+    }
+
+    /// The first that the game has yet to take.
+    pub(super) fn pending_rescue(&self) -> Option<Rescue> {
+        let Held::Game(game) = &self.held else { return None };
+        self.rescues.iter().find(|it| !it.has_failed && it.terms.serial > game.activation()).copied()
+    }
+
+    pub(super) fn get_stuck(&mut self, cause: Cause, words: String) {
+        let why = if matches!(cause, Cause::Differs(_)) { Wait::Desync } else { Wait::Rules };
+        if cause == Cause::Machine {
+            // The step may be half done, so the screen keeps the last view that it was given.
+            self.mode = Mode::Opening;
+        }
+        self.wait(why, words);
+        let taken = if let Held::Game(game) = &self.held { game.activation() } else { 0 };
+        let serial = self.rescues.iter().map(|it| it.terms.serial).fold(taken, u64::max);
+        let before = std::mem::replace(&mut self.mode, Mode::Opening).into();
+        self.mode = Mode::Stuck(Stuck { cause, before, seen: self.place.position, serial, has_moves: false });
+    }
+
+    /// Reads one item ahead, unless the module has come.
+    pub(super) fn scan(&mut self, link: &mut dyn Link) -> Result<bool, GameError> {
+        let Mode::Stuck(stuck) = &mut self.mode else { unreachable!("the caller has looked") };
+        if let Cause::Lacks(id) = stuck.cause {
+            link.module(id)?.iter().for_each(|it| _ = self.library.add(it));
+            if self.library.has(id) {
+                self.mode = std::mem::replace(&mut *stuck.before, Mode::Opening);
+                (self.item, self.awaited) = (None, None);
+                link.restart(Start::After(self.place));
+                return Ok(true);
+            }
+        }
+        let Some(item) = self.item.take() else { return self.read(link) };
+        stuck.seen = stuck.seen.max(item.place.position);
+        let Delivery::Event(event) = item.delivery else { return Ok(true) };
+        stuck.has_moves |= is_move(&event.payload);
+        if let Some(terms) = Terms::in_event(&self.desk.player.world, &event.payload, stuck.serial) {
+            stuck.serial = terms.serial;
+            if terms.base.is_some() {
+                self.begin_rescue(link, terms, event.position);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Goes back for an activation that has a base.
+    pub(super) fn begin_rescue(&mut self, link: &mut dyn Link, terms: Terms, position: Position) {
+        let base = terms.base.expect("the caller has looked");
+        let native = if let Held::Origin(Some(bytes)) = &self.held { Some(blake3::hash(bytes).into()) } else { None };
+        let is_here = matches!(self.held, Held::Origin(_)) && (self.place.position, native) == (base.position, base.native);
+        if base.native.is_some() && !is_here && matches!(self.held, Held::Origin(_)) {
+            // Whoever has that snapshot takes one of the module's, at the activation.
+            return self.fetch(link, if self.place.position < base.position { base.position } else { position });
+        }
+        let has_moves = matches!(&self.mode, Mode::Stuck(it) if it.has_moves);
+        self.rescues.retain(|it| it.base.position < base.position);
+        self.rescues.push(Rescue { terms, base, position, has_failed: false });
+        if is_here && has_moves && !base.replays {
+            return self.refuse(terms.serial, UNCOVERED.into());
+        }
+        self.wait(Wait::Rules, format!("the owner has activated rules from position {} on", base.position));
+        self.restart(link, Start::Before(base.position + 1));
+    }
+
+    /// The last rescue makes no game.
+    pub(super) fn refuse(&mut self, serial: u64, why: String) {
+        self.rescues.iter_mut().for_each(|it| it.has_failed |= it.terms.serial == serial);
+        tracing::warn!(why, "an activation has changed nothing");
+        #[cfg(feature = "member")]
+        self.conclude_patch(serial, crate::Outcome::Illegal(why));
+    }
+
+    /// Does one step of what is due at the base of a rescue, or at a disputed position. Returns whether any was.
+    pub(super) fn reach_goals(&mut self, link: &mut dyn Link) -> Result<bool, Trouble> {
+        let rescue = self.pending_rescue();
+        let Held::Game(game) = &mut self.held else { return Ok(false) };
+        let next = self.item.as_ref();
+        if let Some(Rescue { terms, base, position, .. }) = rescue
+            && game.has_reached((base.position, Some(base.time_ms)), next)
+        {
+            if !game.fire(stage!(self), base.time_ms)? {
+                game.clock.time_ms = base.time_ms;
+                game.activate(stage!(self), terms)?;
+                game.note_rescue(terms.serial, position);
+            }
+            self.take_notes()?;
+            self.end_step();
+        } else if let Mode::Mending(dispute) = self.mode
+            && game.has_reached((dispute.position, dispute.time_ms), next)
+        {
+            let has_fired = game.fire(stage!(self), dispute.time_ms.unwrap_or_default())?;
+            self.notes.clear();
+            match (!has_fired).then(|| link.settle(dispute, self.place, game)) {
+                Some(Ok(())) => self.mode = Mode::Opening,
+                Some(Err(words)) => self.give_up(dispute, words),
+                None => {}
+            }
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// No vote replaces a state that the game has computed. It computes that again, and stays stuck while they differ.
+    pub(super) fn check_dispute(&mut self, link: &mut dyn Link) {
+        let known = match self.mode {
+            Mode::Playing => None,
+            Mode::Stuck(Stuck { cause: Cause::Differs(dispute), .. }) => Some(dispute),
+            _ => return,
+        };
+        let Held::Game(game) = &self.held else { return };
+        let rescued_at = self.rescues.iter().map(|it| it.position).fold(game.clock.rescued_at, Position::max);
+        let dispute = link.dispute(stage!(self), game).filter(|it| it.position >= rescued_at);
+        self.notes.clear();
+        match dispute {
+            _ if dispute == known => {}
+            None => self.restart(link, Start::Newest),
+            Some(dispute) => {
+                self.wait(Wait::Desync, format!("{}, so it is computing that again", differs(dispute)));
+                self.restart(link, Start::Agreed(dispute.position));
+                self.mode = Mode::Loading(Some(dispute));
+            }
+        }
+    }
+
+    pub(super) fn give_up(&mut self, dispute: Dispute, words: String) {
+        let advice = match dispute.is_sealed {
+            true => "The game gives no more outcomes. See \"Desyncs\" in docs/rules.md",
+            false => "The game goes on once most games agree with it, or the others have left",
+        };
+        let words = format!("{}. {words}. {advice}", differs(dispute));
+        tracing::error!("{words}");
+        self.get_stuck(Cause::Differs(dispute), words);
+    }
+}
+
+fn differs(Dispute { position, is_sealed, .. }: Dispute) -> String {
+    let whose = if is_sealed { "the world's" } else { "that of as many other games or more" };
+    format!("this game's state at position {position} differs from {whose}")
+}
