@@ -15,6 +15,8 @@ use crate::types::snapshot::PIECE_BYTES;
 
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = 16 << 20;
+/// No part of a blob is larger.
+pub const MAX_HEAD_BYTES: usize = PIECE_BYTES + MAX_BLOB_BYTES / PIECE_BYTES * size_of::<Hash>();
 
 /// The start of a blob's hash, which names it in a datagram.
 pub type BlobName = [u8; 16];

@@ -293,7 +293,7 @@ impl Client {
     /// The world's ledger version as far as it knows, or else the first. A client of topics has only its gateway's word
     /// for whether that is 2 or later.
     pub fn ledger_version(&self) -> LedgerVersion {
-        let has_word = self.connections.server().is_some_and(|it| it.version == VERSION);
+        let has_word = self.connections.server().is_some_and(|it| it.version >= 2);
         let said = (has_word && self.topics.is_some()).then_some(LedgerVersion::V2);
         self.reader.ledger().map(|it| it.version()).or(said).unwrap_or_default()
     }

@@ -125,7 +125,7 @@ impl Gateway {
             seed,
             now,
             gate: Gate::new(world),
-            version: 1,
+            version: if world.module().is_some() { VERSION } else { 1 },
             standing: (Standing::default(), frame(&Reply::Standing(Box::default()))),
             refer_anew_at: now,
             heads: Heads::default(),
@@ -169,7 +169,8 @@ impl Gateway {
 
     /// Says which version the member's ledger has. Clients must say hello again if that turns older ones away.
     pub fn handle_ledger_version(&mut self, ledger: LedgerVersion) {
-        if ledger >= LedgerVersion::V2 && std::mem::replace(&mut self.version, VERSION) != VERSION {
+        if ledger >= LedgerVersion::V2 && self.version < 2 {
+            self.version = 2;
             self.outputs.extend(std::mem::take(&mut self.guests).into_keys().map(Output::Close));
             self.queue.clear();
         }

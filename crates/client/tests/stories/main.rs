@@ -5,6 +5,7 @@ mod doubles;
 mod games;
 mod hostile;
 mod known_issues;
+mod modules;
 mod publishing;
 mod reading;
 mod recoveries;

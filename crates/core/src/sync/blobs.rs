@@ -27,8 +27,9 @@ const POLLED: usize = 3;
 const POLL_GAP: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// It also asks a member that is no link, once no piece has come for this long. A handshake is 30 times a question.
 const STRANGER_GAP: Duration = Duration::from_secs(2);
-/// How often it gives those another chance that have gone silent, if no others are left.
-const RETRY_GAP: Duration = Duration::from_secs(2);
+/// Each time that no piece has come for this long, it asks one more peer for the first that it lacks, even one that has
+/// failed. A few liars that drip could otherwise hold all the places for that piece.
+const RETRY_GAP: Duration = Duration::from_secs(1);
 /// How many of the peers that it has asked it remembers. It is more than a peer has links.
 const MAX_ASKED: usize = 256;
 
@@ -114,7 +115,7 @@ impl Blobs {
 impl Search {
     fn advance(&mut self, net: &mut Net, roster: Option<(&Ledger, PeerId)>) -> Option<Bytes> {
         if self.transfer.take_in(net, &mut self.assembly) {
-            self.stranger_at = net.now + STRANGER_GAP;
+            (self.stranger_at, self.retry_at) = (net.now + STRANGER_GAP, net.now + RETRY_GAP);
         }
         if let Some(whole) = self.assembly.pieces.whole() {
             return Some(whole);
@@ -128,10 +129,15 @@ impl Search {
         }
         let holders = self.asked.iter().filter(|it| it.1);
         let source = |it: &(Contact, _)| Source { contact: it.0, head: Round(0), is_heard: true };
-        self.transfer.fetcher.enlist(holders.map(source).collect());
-        if !self.transfer.order(net, &self.assembly) && net.now >= self.retry_at {
+        let mut sources = Vec::from_iter(holders.map(source));
+        // In a fixed order, one that always denies its pieces would always be asked first.
+        net.rng.shuffle(&mut sources);
+        self.transfer.fetcher.enlist(sources);
+        self.transfer.order(net, &self.assembly);
+        if net.now >= self.retry_at {
             self.retry_at = net.now + RETRY_GAP;
-            self.transfer.fetcher.forget_failures();
+            let first = self.assembly.pieces.missing().next()?;
+            self.transfer.fetcher.insist(net, self.assembly.id.part(first));
         }
         None
     }

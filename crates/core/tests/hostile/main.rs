@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
+use murmuration_core::pieces::BlobIndex;
 use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{
     Date, Manifest, OwnerCommand, Peer, PeerId, Phase, Position, Record, Recovery, Round, Snapshot,
@@ -304,4 +305,23 @@ fn a_hostile_hub_does_no_harm() {
 #[test]
 fn a_hostile_feeder_does_no_harm() {
     try_each(seeds(TOWN_SEEDS).filter(|seed| seed % 2 == 1), |_| TOWN);
+}
+
+#[test]
+fn a_hostile_member_that_has_a_blob_neither_spoils_it_nor_holds_it_up() {
+    for seed in seeds(0..3) {
+        let mut run = Run::new(seed, LARGE_WORLD);
+        let blob = run.snapshot.bytes.clone();
+        let index = BlobIndex::of(&blob).unwrap();
+        for holder in [0, LIAR] {
+            run.village.houses[holder].blobs.push((index.clone(), blob.clone()));
+        }
+        (2..LARGE_WORLD)
+            .for_each(|it| run.with(it, |peer, now| peer.fetch_blob(now, index.hash())));
+        (0..100).for_each(|_| run.run_round());
+        for house in &run.village.houses {
+            assert!(matches!(&house.blobs[..], [(_, it)] if *it == blob), "seed {seed}");
+        }
+        (0..LARGE_WORLD).for_each(|index| run.stop(index));
+    }
 }

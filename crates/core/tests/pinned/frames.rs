@@ -79,6 +79,7 @@ fn of_catching_up() -> Vec<Message> {
         Message::Fetch(Object::Checkpoint(ROUND, 1), 2, 0b11),
         Message::Chunk(Chunk { object, version: [1, 2, 3, 4], index: 5, count: 6, bytes }),
         Message::Missing(Object::Snapshot([8; 8], 1)),
+        Message::Missing(Object::Blob([8; 16], 1)),
         Message::AskWitness(Box::new(asked)),
         Message::Testimony(Box::new((asked, id, SIGNATURE))),
         Message::Missing(Object::Handovers(ROUND)),

@@ -13,6 +13,7 @@
 
 mod amendments;
 mod attacks;
+mod blobs;
 mod bounds;
 mod calls;
 mod clients;
