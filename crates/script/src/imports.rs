@@ -4,6 +4,7 @@ use std::iter;
 use std::path::{Path, PathBuf};
 
 use crate::BuildError;
+use crate::translate::{Import, Translated};
 
 /// The name of the prelude, which no file's path can be.
 pub(crate) const PRELUDE: &str = "<murmuration>";
@@ -43,6 +44,26 @@ impl Files {
             self.0.push(path);
         }
         Ok(name)
+    }
+
+    /// Checks that each name that a file imports is exported. `all` has each file, in order.
+    pub fn require_exports(&self, all: &[Translated]) -> Result<(), BuildError> {
+        for (path, importer) in iter::zip(&self.0, all) {
+            for Import { line, file, name } in &importer.imports {
+                let words = match all.iter().find(|it| it.source.name == *file) {
+                    Some(Translated { exports: Some(names), .. }) if !names.contains(name) => {
+                        format!("{file} has no export named {name}")
+                    }
+                    None if !matches!(&**name, "Game" | "Illegal") => format!(
+                        "rules can import only Game and Illegal from the package, but not {name}. \
+                         Put the game's class in a file of its own"
+                    ),
+                    _ => continue,
+                };
+                return Err(BuildError::Mistake { path: path.clone(), line: *line, words });
+            }
+        }
+        Ok(())
     }
 
     fn name(&self, path: &Path) -> String {

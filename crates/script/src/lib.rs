@@ -56,12 +56,13 @@ pub fn build(path: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
         let resolve = &mut |wanted: &str| files.resolve(&path, wanted);
         games.push(translate(&path, name, &text, resolve)?);
     }
-    let game = serde_json::Value::from(games[0].name.as_str());
+    files.require_exports(&games)?;
+    let game = serde_json::Value::from(games[0].source.name.as_str());
     let entry = format!(
         "import {{ $serve }} from {PRELUDE:?}; import * as game from {game}; $serve(game.default, {game});"
     );
     let ours = [Source { name: "<entry>".into(), code: entry, mappings: Vec::new() }, prelude()];
-    Ok(section::pack(ours.iter().chain(&games)))
+    Ok(section::pack(ours.iter().chain(games.iter().map(|it| &it.source))))
 }
 
 /// It has no mappings, so no failure names a line of it.
@@ -69,7 +70,7 @@ fn prelude() -> Source {
     let text = include_str!("prelude.ts").replace("\r\n", "\n");
     let source =
         translate(Path::new("prelude.ts"), PRELUDE.into(), &text, &mut |it| Err(it.into()));
-    Source { mappings: Vec::new(), ..source.expect("the prelude is sound") }
+    Source { mappings: Vec::new(), ..source.expect("the prelude is sound").source }
 }
 
 fn read(path: &Path) -> Result<String, BuildError> {

@@ -4,6 +4,7 @@ const QUICKJS: &[u8] = include_bytes!("../quickjs/quickjs.wasm");
 const SECTION: &str = "murmuration-source";
 
 /// One file, as plain JavaScript.
+#[derive(Default)]
 pub(crate) struct Source {
     pub name: String,
     pub code: String,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use oxc_allocator::Allocator;
-use oxc_ast::ast::{ImportDeclaration, ImportDeclarationSpecifier, Program, Statement};
+use oxc_ast::ast::{ImportDeclarationSpecifier, Program, Statement};
 use oxc_codegen::{Codegen, CodegenOptions, CommentOptions};
 use oxc_diagnostics::Diagnostics;
 use oxc_parser::{ParseOptions, Parser};
@@ -12,7 +12,6 @@ use oxc_span::SourceType;
 use oxc_transformer::{TransformOptions, Transformer};
 
 use crate::BuildError;
-use crate::imports::PRELUDE;
 use crate::section::Source;
 
 /// Gives the name of the file that an import means, or says why there is none.
@@ -21,12 +20,28 @@ type Resolve<'a> = &'a mut dyn FnMut(&str) -> Result<String, String>;
 /// What is wrong, at an offset of the file.
 struct Mistake(usize, String);
 
+/// A file as it is packed, and the names that pass between it and others.
+#[derive(Default)]
+pub(crate) struct Translated {
+    pub source: Source,
+    pub imports: Vec<Import>,
+    /// None if it passes on all of another file's.
+    pub exports: Option<Vec<String>>,
+}
+
+/// One name that a file imports.
+pub(crate) struct Import {
+    pub line: usize,
+    pub file: String,
+    pub name: String,
+}
+
 pub(crate) fn translate(
     path: &Path,
     name: String,
     text: &str,
     resolve: Resolve<'_>,
-) -> Result<Source, BuildError> {
+) -> Result<Translated, BuildError> {
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     let translated = match extension.to_str() {
         Some("js" | "mjs") => script(path, text, SourceType::mjs(), resolve),
@@ -34,19 +49,27 @@ pub(crate) fn translate(
         Some("json") => json(text),
         _ => Err(Mistake(0, "a file of rules must end in .js, .mjs, .ts, .mts or .json".into())),
     };
-    let (code, mappings) = translated.map_err(|Mistake(offset, words)| {
-        let line = text.bytes().take(offset).filter(|it| *it == b'\n').count() + 1;
-        BuildError::Mistake { path: path.into(), line, words }
+    let mut translated = translated.map_err(|Mistake(offset, words)| BuildError::Mistake {
+        path: path.into(),
+        line: line_at(text, offset),
+        words,
     })?;
-    Ok(Source { name, code, mappings })
+    translated.source.name = name;
+    Ok(translated)
 }
 
-fn json(text: &str) -> Result<(String, Vec<[u32; 3]>), Mistake> {
+fn line_at(text: &str, offset: usize) -> usize {
+    text.bytes().take(offset).filter(|it| *it == b'\n').count() + 1
+}
+
+fn json(text: &str) -> Result<Translated, Mistake> {
     if let Err(error) = serde_json::from_str::<serde_json::Value>(text) {
         let offset = text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
         return Err(Mistake(offset, error.to_string()));
     }
-    Ok((format!("export default JSON.parse({});", serde_json::Value::from(text)), Vec::new()))
+    let code = format!("export default JSON.parse({});", serde_json::Value::from(text));
+    let source = Source { code, ..Source::default() };
+    Ok(Translated { source, imports: Vec::new(), exports: Some(vec!["default".into()]) })
 }
 
 fn script(
@@ -54,7 +77,7 @@ fn script(
     text: &str,
     language: SourceType,
     resolve: Resolve<'_>,
-) -> Result<(String, Vec<[u32; 3]>), Mistake> {
+) -> Result<Translated, Mistake> {
     let allocator = Allocator::new();
     let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
     let parsed = Parser::new(&allocator, text, language).with_options(options).parse();
@@ -63,6 +86,11 @@ fn script(
         let words = "rules cannot call `import()`; use an `import` statement";
         return Err(Mistake(import.span.start as usize, words.into()));
     }
+    let record = &parsed.module_record;
+    let default = record.local_export_entries.iter().find(|it| it.export_name.is_default());
+    let names =
+        record.exported_bindings.keys().map(|it| it.as_str()).chain(default.map(|_| "default"));
+    let exports = record.star_export_entries.is_empty().then(|| names.map(String::from).collect());
     let mut program = parsed.program;
     let checked = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     require_none(&checked.diagnostics)?;
@@ -83,7 +111,8 @@ fn script(
         tokens.map(|it| [it.get_dst_line() + 1, it.get_dst_col() + 1, it.get_src_line() + 1]),
     );
     mappings.dedup_by_key(|[.., source_line]| *source_line);
-    Ok((printed.code, mappings))
+    let source = Source { code: printed.code, mappings, ..Source::default() };
+    Ok(Translated { source, imports: imports(&program), exports })
 }
 
 fn require_none(diagnostics: &Diagnostics) -> Result<(), Mistake> {
@@ -118,26 +147,27 @@ fn rename_imports<'a>(
         let name =
             resolve(&source.value).map_err(|words| Mistake(source.span.start as usize, words))?;
         (source.value, source.raw, *attributes) = (allocator.alloc_str(&name).into(), None, None);
-        if let (Statement::ImportDeclaration(import), PRELUDE) = (statement, name.as_str()) {
-            require_only_rules(import)?;
-        }
     }
     Ok(())
 }
 
-/// The rest of the package is for screens.
-fn require_only_rules(import: &ImportDeclaration<'_>) -> Result<(), Mistake> {
-    for specifier in import.specifiers.iter().flatten() {
-        if let ImportDeclarationSpecifier::ImportSpecifier(it) = specifier
-            && !matches!(it.imported.name().as_str(), "Game" | "Illegal")
-        {
-            let words = format!(
-                "rules can import only Game and Illegal from the package, but not {}. \
-                 Put the game's class in a file of its own",
-                it.imported
-            );
-            return Err(Mistake(it.span.start as usize, words));
+fn imports(program: &Program<'_>) -> Vec<Import> {
+    let mut all = Vec::new();
+    for statement in &program.body {
+        let Statement::ImportDeclaration(import) = statement else { continue };
+        for specifier in import.specifiers.iter().flatten() {
+            let (span, name) = match specifier {
+                ImportDeclarationSpecifier::ImportSpecifier(it) => {
+                    (it.span, it.imported.name().to_string())
+                }
+                ImportDeclarationSpecifier::ImportDefaultSpecifier(it) => {
+                    (it.span, "default".into())
+                }
+                ImportDeclarationSpecifier::ImportNamespaceSpecifier(_) => continue,
+            };
+            let line = line_at(program.source_text, span.start as usize);
+            all.push(Import { line, file: import.source.value.to_string(), name });
         }
     }
-    Ok(())
+    all
 }

@@ -1,0 +1,79 @@
+use murmuration_module::{Limits, Verdict};
+use serde_json::json;
+
+use crate::support::Playing;
+
+#[test]
+fn any_name_is_an_ordinary_key() {
+    let keys =
+        ["__proto__", "constructor", "toString", "toJSON", "length", "", "-1", "07", "a\0b", "é😀"];
+    for key in keys {
+        let mut game = Playing::evaluating();
+        let code = "for (const it of [this.t, this.d, (this.x = {})]) { ctx.tell([a in it, it[a] ?? null]); (it[a] ??= {})[a] = 1; }";
+        let ran = game.play(json!(["act", code, key]));
+        assert_eq!(Vec::from_iter(ran.told.iter().map(|it| it.get())), ["[false,null]"; 3]);
+        let each = json!({ key: { key: 1 } });
+        assert_eq!(game.json(), json!({"t": each, "d": each, "x": each, "l": []}));
+        assert_eq!(game.act("ctx.tell([{ ...this.t }, { ...this.d }])"), json!([each, each]));
+    }
+    let mut game = Playing::evaluating();
+    assert_eq!(
+        game.act("ctx.tell([this.t.hasOwnProperty('a'), `${this.d}`])"),
+        json!([false, "[object Object]"])
+    );
+    assert_eq!(
+        game.act("ctx.tell(['\\ud800', 'k'.repeat(2000)].some((it) => it in this.t))"),
+        false
+    );
+}
+
+#[test]
+fn what_a_rule_changes_outside_the_state_is_forgotten() {
+    let mut game = Playing::evaluating();
+    for _ in 0..2 {
+        let code = "this.d.bag = this.constructor.START; this.d.bag.gold++; ctx.tell([this.d.bag, [].added ?? 0]); Array.prototype.added = 1";
+        assert_eq!(game.act(code), json!([{"gold": 2}, 0]));
+    }
+}
+
+#[test]
+fn a_value_is_stored_in_one_form_and_comes_back() {
+    let mut game = Playing::evaluating();
+    game.act(r#"this.d = { z: -0, 10: 1e21, 9: 0.1, gone: undefined, a: "\"\\\n\u0001é😀\ud800", m: "ab".match(/b/) }; this.gold = 99"#);
+    let stored = r#"{"9":0.1,"10":1e+21,"a":"\"\\\n\u0001é😀\ud800","gold":10,"m":["b"],"z":0}"#;
+    assert_eq!(game.state.value_at(&["d"]).unwrap(), stored);
+    assert_eq!(game.act(r#"ctx.tell(this.d.a === "\"\\\n\u0001é😀\ud800")"#), true);
+    game.act("this.x = 'é'.repeat(1e5); this.l = undefined");
+    assert_eq!(
+        game.act("ctx.tell([this.x.length, Object.keys(this)])"),
+        json!([100_000, ["d", "t", "x"]])
+    );
+}
+
+#[test]
+fn a_rule_pays_only_for_what_it_touches_and_writes_only_what_it_changes() {
+    let mut game = Playing::evaluating();
+    let rule = json!(["act", "this.t[7] = { n: 1 }; this.d.n = 1", null]);
+    let small = game.play(rule.clone()).steps;
+    let fill = "for (let at = 0; at < 20000; at++) this.l[at] = this.t[at] = { n: 0 }; this.d = {}";
+    assert_eq!(game.run("move", json!(["act", fill, null]), Limits::LARGE).verdict, Verdict::Taken);
+    assert!(game.play(rule.clone()).steps < small * 5 / 4);
+    let unwritten = game.run("move", rule, Limits { written_bytes: 0, ..Limits::RULE });
+    assert_eq!(unwritten.verdict, Verdict::Taken);
+}
+
+#[test]
+fn a_rule_has_its_context_and_sets_timers() {
+    let mut game = Playing::evaluating();
+    let code = "const { after, showdown } = ctx; after(1.9, 'ring', [1]); console.log('at', { now: ctx.now });
+        showdown({ name: 7, commitMs: 2, revealMs: 3, players: [ctx.player] }, 'ring');
+        ctx.tell([ctx.account, ctx.position, ctx.topic, ctx.revealed])";
+    let ran = game.play(json!(["act", code, null]));
+    assert_eq!((ran.told[0].get(), &*ran.log[0]), (r#"["ann",7,null,null]"#, r#"at {"now":5}"#));
+    let timers = Vec::from_iter(ran.timers.iter().map(|it| (it.after_ms, it.call.get())));
+    assert_eq!(timers, [(1, r#"["ring",[1]]"#), (2, r#"["ring"]"#)]);
+    let showdown = ran.timers[1].showdown.clone().unwrap();
+    assert_eq!((&*showdown.name, showdown.reveal_ms, showdown.players), ("7", 3, vec![[0xab; 32]]));
+    game.run("timer", json!(["ring", [1]]), Limits::RULE);
+    assert_eq!(game.json()["d"], json!({"rang": [1]}));
+}
