@@ -94,7 +94,7 @@ impl State {
     /// A state with nothing but these tables, all empty.
     pub fn with_tables(tables: &[String]) -> Self {
         let mut state = Self::default();
-        state.reshape(tables);
+        state.add_tables(tables);
         state
     }
 
@@ -249,7 +249,7 @@ impl State {
         }
     }
 
-    /// Makes these fields tables, and all others plain. An object's members and an array's items become rows, and
+    /// Makes those fields tables that are named, and all others plain. An object's members and an array's items become rows, and
     /// rows become an object. A field with any other value stays plain, so that nothing is lost.
     pub fn reshape(&mut self, tables: &[String]) {
         let old = self.clone();
@@ -269,8 +269,15 @@ impl State {
                 _ => {}
             }
         }
-        for name in tables.iter().filter(|it| is_field_name(it) && old.field(it).is_none()) {
-            self.0.put(name.as_bytes(), &[]);
+    }
+
+    /// Adds those of these tables that it lacks. A migration comes first, so that it can tell a new table from an
+    /// empty one.
+    pub fn add_tables(&mut self, tables: &[String]) {
+        for name in tables.iter().filter(|it| is_field_name(it)) {
+            if self.field(name).is_none() {
+                self.0.put(name.as_bytes(), &[]);
+            }
         }
     }
 }
