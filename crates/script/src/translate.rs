@@ -1,0 +1,173 @@
+//! Turns one file into plain JavaScript, whose imports name the packed files.
+
+use std::path::Path;
+
+use oxc_allocator::Allocator;
+use oxc_ast::ast::{ImportDeclarationSpecifier, Program, Statement};
+use oxc_codegen::{Codegen, CodegenOptions, CommentOptions};
+use oxc_diagnostics::Diagnostics;
+use oxc_parser::{ParseOptions, Parser};
+use oxc_semantic::SemanticBuilder;
+use oxc_span::SourceType;
+use oxc_transformer::{TransformOptions, Transformer};
+
+use crate::BuildError;
+use crate::section::Source;
+
+/// Gives the name of the file that an import means, or says why there is none.
+type Resolve<'a> = &'a mut dyn FnMut(&str) -> Result<String, String>;
+
+/// What is wrong, at an offset of the file.
+struct Mistake(usize, String);
+
+/// A file as it is packed, and the names that pass between it and others.
+#[derive(Default)]
+pub(crate) struct Translated {
+    pub source: Source,
+    pub imports: Vec<Import>,
+    /// None if it passes on all of another file's.
+    pub exports: Option<Vec<String>>,
+}
+
+/// One name that a file imports.
+pub(crate) struct Import {
+    pub line: usize,
+    pub file: String,
+    pub name: String,
+}
+
+pub(crate) fn translate(
+    path: &Path,
+    name: String,
+    text: &str,
+    resolve: Resolve<'_>,
+) -> Result<Translated, BuildError> {
+    let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+    let translated = match extension.to_str() {
+        Some("js" | "mjs") => script(path, text, SourceType::mjs(), resolve),
+        Some("ts" | "mts") => script(path, text, SourceType::ts().with_module(true), resolve),
+        Some("json") => json(text),
+        _ => Err(Mistake(0, "a file of rules must end in .js, .mjs, .ts, .mts or .json".into())),
+    };
+    let mut translated = translated.map_err(|Mistake(offset, words)| BuildError::Mistake {
+        path: path.into(),
+        line: line_at(text, offset),
+        words,
+    })?;
+    translated.source.name = name;
+    Ok(translated)
+}
+
+fn line_at(text: &str, offset: usize) -> usize {
+    text.bytes().take(offset).filter(|it| *it == b'\n').count() + 1
+}
+
+fn json(text: &str) -> Result<Translated, Mistake> {
+    if let Err(error) = serde_json::from_str::<serde_json::Value>(text) {
+        let offset = text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
+        return Err(Mistake(offset, error.to_string()));
+    }
+    let code = format!("export default JSON.parse({});", serde_json::Value::from(text));
+    let source = Source { code, ..Source::default() };
+    Ok(Translated { source, imports: Vec::new(), exports: Some(vec!["default".into()]) })
+}
+
+fn script(
+    path: &Path,
+    text: &str,
+    language: SourceType,
+    resolve: Resolve<'_>,
+) -> Result<Translated, Mistake> {
+    let allocator = Allocator::new();
+    let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
+    let parsed = Parser::new(&allocator, text, language).with_options(options).parse();
+    require_none(&parsed.diagnostics)?;
+    if let Some(import) = parsed.module_record.dynamic_imports.first() {
+        let words = "rules cannot call `import()`; use an `import` statement";
+        return Err(Mistake(import.span.start as usize, words.into()));
+    }
+    let record = &parsed.module_record;
+    let default = record.local_export_entries.iter().find(|it| it.export_name.is_default());
+    let names =
+        record.exported_bindings.keys().map(|it| it.as_str()).chain(default.map(|_| "default"));
+    let exports = record.star_export_entries.is_empty().then(|| names.map(String::from).collect());
+    let mut program = parsed.program;
+    let checked = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
+    require_none(&checked.diagnostics)?;
+    let scoping = checked.semantic.into_scoping();
+    let transformer = Transformer::new(&allocator, path, &TransformOptions::default());
+    require_none(&transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    rename_imports(&allocator, &mut program, resolve)?;
+
+    let printed = Codegen::new()
+        .with_options(CodegenOptions {
+            comments: CommentOptions::disabled(),
+            source_map_path: Some(path.into()),
+            ..CodegenOptions::default()
+        })
+        .build(&program);
+    let tokens = printed.map.iter().flat_map(|it| it.get_tokens());
+    let mut mappings = Vec::from_iter(
+        tokens.map(|it| [it.get_dst_line() + 1, it.get_dst_col() + 1, it.get_src_line() + 1]),
+    );
+    mappings.dedup_by_key(|[.., source_line]| *source_line);
+    let source = Source { code: printed.code, mappings, ..Source::default() };
+    Ok(Translated { source, imports: imports(&program), exports })
+}
+
+fn require_none(diagnostics: &Diagnostics) -> Result<(), Mistake> {
+    let Some(error) = diagnostics.errors().next() else { return Ok(()) };
+    // Of a name that is declared twice, the later place is the mistake.
+    let primary = error.labels.iter().max_by_key(|it| (it.primary(), it.offset()));
+    Err(Mistake(primary.map_or(0, |it| it.offset() as usize), error.message.to_string()))
+}
+
+/// By now the imports of types are gone.
+fn rename_imports<'a>(
+    allocator: &'a Allocator,
+    program: &mut Program<'a>,
+    resolve: Resolve<'_>,
+) -> Result<(), Mistake> {
+    for statement in &mut program.body {
+        let (source, attributes) = match statement {
+            Statement::ImportDeclaration(it) => {
+                let it = &mut **it;
+                (&mut it.source, &mut it.with_clause)
+            }
+            Statement::ExportAllDeclaration(it) => {
+                let it = &mut **it;
+                (&mut it.source, &mut it.with_clause)
+            }
+            Statement::ExportFromDeclaration(it) => {
+                let it = &mut **it;
+                (&mut it.source, &mut it.with_clause)
+            }
+            _ => continue,
+        };
+        let name =
+            resolve(&source.value).map_err(|words| Mistake(source.span.start as usize, words))?;
+        (source.value, source.raw, *attributes) = (allocator.alloc_str(&name).into(), None, None);
+    }
+    Ok(())
+}
+
+fn imports(program: &Program<'_>) -> Vec<Import> {
+    let mut all = Vec::new();
+    for statement in &program.body {
+        let Statement::ImportDeclaration(import) = statement else { continue };
+        for specifier in import.specifiers.iter().flatten() {
+            let (span, name) = match specifier {
+                ImportDeclarationSpecifier::ImportSpecifier(it) => {
+                    (it.span, it.imported.name().to_string())
+                }
+                ImportDeclarationSpecifier::ImportDefaultSpecifier(it) => {
+                    (it.span, "default".into())
+                }
+                ImportDeclarationSpecifier::ImportNamespaceSpecifier(_) => continue,
+            };
+            let line = line_at(program.source_text, span.start as usize);
+            all.push(Import { line, file: import.source.value.to_string(), name });
+        }
+    }
+    all
+}
