@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, OptionFuture, ready};
 use murmuration::{Bytes, Node, OwnerKey, Phase, Position, Post};
-use murmuration_game::shell::{Shell, Slot};
+use murmuration_game::shell::Slot;
 use serde::Serialize;
 use serde_json::json;
 
@@ -62,10 +62,9 @@ impl Bridge {
         });
     }
 
-    /// Makes a call of the game layer: `open`, `call`, `close` or `check`. The `shell` is given its orders
-    /// meanwhile, on this thread. The answer is `{"ok": ...}`, or a [`Problem`].
-    pub fn game(&self, verb: &str, request: &str, shell: Shell<'_>) -> String {
-        match self.session.call(&self.node, verb, request, shell) {
+    /// Makes a call of the game layer: `open`, `call`, `close` or `script`. The answer is `{"ok": ...}`, or a [`Problem`].
+    pub fn game(&self, verb: &str, request: &str) -> String {
+        match self.session.call(&self.node, verb, request) {
             Ok(json) => format!(r#"{{"ok":{json}}}"#),
             Err(error) => answer(&Problem::from(error)).json,
         }

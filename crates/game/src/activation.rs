@@ -34,7 +34,7 @@ pub(crate) struct Base {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Activation {
+pub(crate) struct Signed {
     terms: Terms,
     signature: Signature,
 }
@@ -52,7 +52,7 @@ impl Terms {
     pub fn sign(self, world: &World, owner: &Identity) -> Bytes {
         let version = NO_NATIVE_VERSION.to_le_bytes();
         let stop = owner.sign(&[&b"murmuration activate rules"[..], &world.id(), &version].concat());
-        let activation = Activation { terms: self, signature: owner.sign(&self.statement(world)) };
+        let activation = Signed { terms: self, signature: owner.sign(&self.statement(world)) };
         wrap(Turn::ANY, &Body::Activation(NO_NATIVE_VERSION, stop, Some(activation.into())))
     }
 

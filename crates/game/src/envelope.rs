@@ -5,7 +5,7 @@ use murmuration_chain::types::{AccountProof, Certificate, MAX_PAYLOAD_BYTES, Rev
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 
-use crate::activation::Activation;
+use crate::activation::Signed;
 
 /// The first byte occurs in no UTF-8 text, and the second is the format.
 const PREFIX: &[u8] = b"\xfe\x01";
@@ -17,7 +17,7 @@ pub(crate) enum Body {
     Move(Bytes),
     /// The owner's word that the world plays by another module. That follows the envelope's end. What comes before
     /// is what games with native rules read as a version that they lack, so that they stop.
-    Activation(u32, Signature, #[serde(skip)] Option<Box<Activation>>),
+    Activation(u32, Signature, #[serde(skip)] Option<Box<Signed>>),
     /// The account that the player's certificate names, for its later moves. The certificate follows the envelope's end.
     Account(Box<AccountProof>, #[serde(skip)] Option<Box<Certificate>>),
     /// A certificate that names none.

@@ -49,7 +49,7 @@ pub use error::GameError;
 pub use game::SNAPSHOT_STEP;
 pub use library::Load;
 #[cfg(feature = "member")]
-pub use member::{JsonSession, Patch, until_module};
+pub use member::{Activation, JsonSession};
 pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
 pub use screen::{Opening, View};

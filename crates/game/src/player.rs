@@ -81,7 +81,7 @@ impl Player {
     }
 
     /// What the world must be shown before the player's moves count for its account.
-    fn unshown_account(&self, record: &Record) -> Option<Body> {
+    pub fn unshown_account(&self, record: &Record) -> Option<Body> {
         let certificate = self.certificate.as_ref()?;
         let name = record.name(self.id).filter(|_| !record.has_void_account(self.id));
         let differs = name.as_ref() != certificate.account.map(|_| &self.account);

@@ -134,6 +134,7 @@ impl Replica {
         if let Err(why) = next.conclude(stage, ran, None) {
             return Ok(Err(format!("the migration to version {version} failed: {why}")));
         }
+        next.state.add_tables(&tables);
         *self = next;
         self.tell(stage, News::Patched(version));
         Ok(Ok(()))
@@ -319,7 +320,8 @@ impl Replica {
     }
 
     fn call(&mut self, stage: &mut Stage, rule: Rule, player: Option<PeerId>, limits: Limits) -> Result<Ran, Halt> {
-        let (account, Head { time_ms, position, .. }) = (player.map(|it| self.record.account(it)), self.head);
+        let (account, Head { time_ms, position, .. }) = (player.map(|it| self.record.account(it)), &self.head);
+        let (time_ms, position) = (*time_ms, *position);
         let call = Call { rule, player: player.zip(account.as_deref()), time_ms, position, topic: self.topic.as_ref() };
         Ok(call.run(stage.library.get(self.module())?, &mut self.state, limits)?)
     }

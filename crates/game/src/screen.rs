@@ -26,8 +26,9 @@ pub struct Opening {
     pub topic: Option<Topic>,
     /// With this, the session gives exactly the news that follows, or else ends with an error.
     pub after: Option<Cursor>,
-    /// The program itself repairs the peer after the owner's recovery, so the session ends there.
-    pub repairs_elsewhere: bool,
+    /// The session is that of a program which runs any world. It lies dormant until the world has a module, and ends at
+    /// a recovery that needs a repair, since the program sees to that.
+    pub is_daemon: bool,
 }
 
 /// A game at one moment. A clone is a few pointers.
@@ -210,6 +211,11 @@ impl Screen {
                 _ => return Ok(all),
             }
         }
+    }
+
+    #[cfg(feature = "member")]
+    pub fn is_between_batches(&self) -> bool {
+        !self.parts.iter().any(|it| matches!(it, Part::News(_)))
     }
 
     /// Whether an update would do anything.

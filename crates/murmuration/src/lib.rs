@@ -78,7 +78,7 @@ pub use murmuration_core::{
 pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
-pub use disk::module_store::stored_module;
+pub use disk::module_store::{has_modules, stored_module};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
 pub use disk::start::check_start;

@@ -166,10 +166,10 @@ impl Engine {
             // A state that was just loaded may be in dispute.
             let has_loaded = !was_playing && matches!(self.mode, Mode::Playing);
             if has_loaded || self.feed.parts.len() >= BATCH_PARTS || !may_go_on() {
-                self.check_dispute(link);
                 break;
             }
         }
+        self.check_dispute(link);
         self.review(link, is_idle)?;
         Ok(has_room && !is_idle)
     }
@@ -224,7 +224,7 @@ impl Engine {
     }
 
     /// Reports the player's moves that have had their turn.
-    pub fn settle(&mut self, link: &mut dyn Link) -> Result<(), GameError> {
+    fn settle(&mut self, link: &mut dyn Link) -> Result<(), GameError> {
         let Some(View { replica: Some(replica), module: Some(module), position, .. }) = self.present_view() else {
             return Ok(());
         };
@@ -280,6 +280,10 @@ impl Engine {
     /// Does all that is not tied to one item.
     fn review(&mut self, link: &mut dyn Link, is_idle: bool) -> Result<(), GameError> {
         let has_caught_up = self.note_wait(link)? && link.has_caught_up(self.furthest(), is_idle);
+        // A page may have adopted moves that have had their turn.
+        if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {
+            self.settle(link)?;
+        }
         if has_caught_up && self.sender.is_none() && self.replica().is_some() && self.pending_rescue().is_none() {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);

@@ -1,90 +1,79 @@
-//! A session on a member, for a shell in Python, Node.js or C#.
+//! A session on a member, for a shell in Python, Node.js, C# or C.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
 use futures_util::future::OptionFuture;
-use murmuration::{Node, OwnerKey, Pending, Stopped};
+use murmuration::{ModuleSource, Node, OwnerKey, Pending, Stopped};
+use murmuration_module::{Module, State};
 use serde_json::json;
 use tokio::sync::watch;
 
-use super::orders::{Remote, Second};
-use super::report::Update;
-use super::{Opening, Request, Shell, bytes, check_script, parse};
-use crate::context::millis;
-use crate::engine::Engine;
-use crate::restore::Restarts;
-use crate::signal::Signal;
-use crate::{GameError, MoveId};
+use super::report::update;
+use super::{Request, checked_move, keep_books, opening, parse, play_script};
+use crate::member::{Restarts, Signal};
+use crate::{Activation, GameError, JsonSession, View, lock};
 
-/// A place for one session whose game is in a shell.
+/// A place for one session whose screen is in a shell.
 #[derive(Default)]
 pub struct Slot {
-    table: Mutex<Option<Table>>,
+    table: Mutex<Table>,
     signal: Mutex<Option<Arc<Signal>>>,
     is_repairing: Mutex<Option<watch::Sender<bool>>>,
     restarts: Arc<Restarts>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+#[derive(Default)]
+struct Table {
+    session: Option<JsonSession>,
+    /// The last view of a session that has been closed.
+    left: View,
+    drawn: Option<State>,
+}
+
+fn read_module(path: PathBuf) -> Result<bytes::Bytes, GameError> {
+    ModuleSource::from(path).read().map_err(GameError::bad_request)
 }
 
 impl Slot {
-    /// Makes a call, and returns its answer. It never waits for the network.
-    ///
-    /// | Verb | Request | Answer |
-    /// |---|---|---|
-    /// | `open` | An `Opening` of this module | The player's account, and how many moves are in the outbox |
-    /// | `call` | A `Request` of this module | The `Update` of `report.rs`, a move's ID, or true or false |
-    /// | `close` | | |
-    /// | `check` | The versions and a script | The `outcomes` and the `digest` |
+    /// Takes one of [the verbs](super), and returns its answer. It never waits for the network.
     ///
     /// A session that has repaired its peer puts the new one in `node`. `close` first finishes a repair, which waits for the disk.
-    pub fn call(
-        &self,
-        node: &Mutex<Option<Node>>,
-        verb: &str,
-        request: &str,
-        shell: Shell<'_>,
-    ) -> Result<String, GameError> {
-        let mut table = self
-            .table
-            .try_lock()
-            .map_err(|_| GameError::bad_request("a rule cannot use the session"))?;
+    pub fn call(&self, node: &Mutex<Option<Node>>, verb: &str, request: &str) -> Result<String, GameError> {
         match verb {
-            "check" => check_script(request, shell),
+            "script" => play_script(Module::load, parse(request)?, read_module),
             "open" => {
-                let opening: Opening = parse(request)?;
-                let (topic, topics) = opening.topics()?;
-                let mut engine =
-                    Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?, topic, topics)?;
-                engine.restarts = self.restarts.clone();
-                let (signal, answer) =
-                    (engine.signal.clone(), json!([engine.player.account, engine.unsettled()]));
-                *lock(&self.is_repairing) = Some(engine.is_repairing.clone());
-                *table = Some(Table { engine, versions: [opening.0, opening.1], second: None });
-                *lock(&self.signal) = Some(signal);
+                let (opening, mut table) = (opening(request)?, lock(&self.table));
+                let node = lock(node).clone().ok_or(Stopped::Shutdown)?;
+                let session = JsonSession::start(node, opening, false, self.restarts.clone())?;
+                let answer = json!([session.account(), session.unsettled()]);
+                *lock(&self.is_repairing) = Some(session.shared.is_repairing.clone());
+                *lock(&self.signal) = Some(session.shared.news.clone());
+                *table = Table { session: Some(session), ..Table::default() };
                 Ok(answer.to_string())
             }
             "call" => {
-                let table = table.as_mut().ok_or(Stopped::Shutdown)?;
-                let answer = table.call(request, shell);
-                let Engine { node: now, ended, is_repairing, .. } = &table.engine;
-                let before = lock(node).replace(now.clone());
-                if ended.is_some()
-                    || before.is_some_and(|it| !std::ptr::eq(it.options(), now.options()))
-                {
-                    is_repairing.send_replace(false);
+                let mut table = lock(&self.table);
+                let answer = table.call(parse(request)?);
+                if let Some(session) = &table.session {
+                    let now = session.node();
+                    let is_new = lock(node).replace(now.clone()).is_some_and(|it| !std::ptr::eq(it.options(), now.options()));
+                    if is_new || session.screen.check_open().is_err() {
+                        session.shared.is_repairing.send_replace(false);
+                    }
                 }
                 answer
             }
             "close" => {
-                table.iter_mut().for_each(|it| it.engine.finish_repair());
+                let mut table = lock(&self.table);
+                if let Some(session) = table.session.take() {
+                    table.left = session.view().clone();
+                }
                 let newest = self.restarts.newest();
                 if newest.is_some() {
                     lock(node).clone_from(&newest);
                 }
-                (*table, *lock(&self.signal), *lock(&self.is_repairing)) = (None, None, None);
+                (*lock(&self.signal), *lock(&self.is_repairing)) = (None, None);
                 Ok("null".into())
             }
             _ => Err(GameError::BadRequest(format!("a game has no call `{verb}`"))),
@@ -134,46 +123,31 @@ impl Slot {
     }
 }
 
-struct Table {
-    engine: Engine,
-    versions: [u32; 2],
-    second: Second,
-}
-
 impl Table {
-    fn call(&mut self, request: &str, shell: Shell<'_>) -> Result<String, GameError> {
-        let Self { engine, versions, second } = self;
-        let host = &mut Remote::new(shell, *versions, second);
-        let answer = match parse(request)? {
+    fn call(&mut self, request: Request) -> Result<String, GameError> {
+        let Self { session, left, drawn } = self;
+        if let Some(is_predicted) = request.reads_predicted() {
+            let predicted = session.as_mut().filter(|_| is_predicted).map(|it| it.predicted().clone());
+            let view = session.as_ref().map_or(&*left, JsonSession::view);
+            return Ok(request.read(view, predicted.as_ref().unwrap_or(view.state()), drawn));
+        }
+        let session = session.as_mut().ok_or(Stopped::Shutdown)?;
+        let answer = match request {
             Request::Update => {
-                let (seen, news) = (engine.signal.count(), engine.update(host)?);
-                return Ok(Update::json(
-                    &engine.player,
-                    (seen, millis(engine.time()), engine.is_ready()),
-                    &news,
-                ));
+                let (seen, news) = (session.shared.news.count(), session.notices()?);
+                return Ok(update(&session.screen, seen, &news));
             }
-            Request::Predict => json!(engine.predict(host)?),
             Request::ShowTentative(is_wanted) => {
-                engine.show_tentative(is_wanted);
+                session.show_tentative(is_wanted);
                 json!(true)
             }
-            Request::Play(json) => json!(engine.play(bytes(json))?),
-            Request::Commit(name, value) => {
-                json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)
+            Request::Play(json) => json!(session.play(checked_move(session.view().manifest(), json)?)?),
+            Request::Commit(name, value) => json!(session.commit(&name, value.get().as_bytes()).map(|()| true)?),
+            Request::Activate { owner_key, module, rescue } => {
+                let owner = OwnerKey::load(&owner_key).map_err(GameError::bad_request)?;
+                json!(session.activate(&owner, Activation { module: read_module(module)?, rescue })?)
             }
-            Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
-            Request::Heard(ids) => {
-                ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));
-                engine.player.outbox.write_notes();
-                json!(true)
-            }
-            Request::Activate(path) => {
-                json!(
-                    engine
-                        .activate(host, &OwnerKey::load(&path).map_err(GameError::bad_request)?)?
-                )
-            }
+            request => return keep_books(&mut session.screen, request),
         };
         Ok(answer.to_string())
     }

@@ -1,39 +1,58 @@
 //! News as JSON.
 
-use serde::Serialize;
+use murmuration_module::Entry;
+use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
-use super::vetting::vetted;
-use crate::player::Player;
-use crate::{MoveId, News, Outcome, Wait};
+use crate::screen::Screen;
+use crate::vetting::vetted;
+use crate::{MoveId, News, Notice, Outcome, Wait, millis};
 
-#[derive(Serialize)]
-pub(super) struct Update<'a> {
-    /// The signal's count before the work.
-    pub seen: u64,
-    pub position: u64,
-    pub time_ms: u64,
-    pub is_ready: bool,
-    pub unsettled: usize,
-    pub news: Vec<NewsReport<'a>>,
+pub(super) fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("news is plain data")
 }
 
-impl<'a> Update<'a> {
-    pub fn json(
-        player: &Player,
-        (seen, time_ms, is_ready): (u64, u64, bool),
-        news: &'a [News],
-    ) -> String {
-        let (position, unsettled) = (player.position().0, player.unsettled());
-        let update = Self {
-            seen,
-            position,
-            time_ms,
-            is_ready,
-            unsettled,
-            news: news.iter().map(Into::into).collect(),
-        };
-        serde_json::to_string(&update).expect("news is plain data")
+/// The answer to an update. `seen` is the signal's count before it.
+pub(super) fn update(screen: &Screen, seen: u64, news: &[Notice]) -> String {
+    #[derive(Serialize)]
+    struct Update<'a> {
+        seen: u64,
+        position: u64,
+        time_ms: u64,
+        is_ready: bool,
+        unsettled: usize,
+        version: u32,
+        cursor: String,
+        news: &'a [Notice],
+    }
+    to_json(&Update {
+        seen,
+        position: screen.view.position().0,
+        time_ms: millis(screen.view.time()),
+        is_ready: screen.is_ready,
+        unsettled: screen.unsettled(),
+        version: screen.view.manifest().map_or(0, |it| it.version),
+        cursor: screen.cursor.to_string(),
+        news,
+    })
+}
+
+impl Serialize for News {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        NewsReport::from(self).serialize(out)
+    }
+}
+
+impl Serialize for Notice {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Report<'a> {
+            #[serde(flatten)]
+            news: NewsReport<'a>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            cursor: Option<String>,
+        }
+        Report { news: (&self.news).into(), cursor: self.cursor.map(|it| it.to_string()) }.serialize(out)
     }
 }
 
@@ -66,6 +85,16 @@ pub(super) enum NewsReport<'a> {
         id: MoveId,
         value: Option<&'a RawValue>,
         outcome: OutcomeReport<'a>,
+        position: u64,
+    },
+    Changed {
+        entries: &'a [Entry],
+    },
+    Failed {
+        value: &'a str,
+    },
+    Logged {
+        value: &'a str,
     },
     Joined {
         account: &'a str,
@@ -116,9 +145,12 @@ impl<'a> From<&'a News> for NewsReport<'a> {
                 Self::Tentative { event: event.to_string(), account, value: vetted(json) }
             }
             News::Withdrawn(event) => Self::Withdrawn { event: event.to_string() },
-            News::Settled { id, json, outcome } => {
-                Self::Settled { id: *id, value: vetted(json), outcome: outcome.into() }
+            News::Settled { id, json, outcome, position } => {
+                Self::Settled { id: *id, value: vetted(json), outcome: outcome.into(), position: position.0 }
             }
+            News::Changed(entries) => Self::Changed { entries },
+            News::Failed(words) => Self::Failed { value: words },
+            News::Logged(line) => Self::Logged { value: line },
             News::Presence { account, joined: true } => Self::Joined { account },
             News::Presence { account, joined: false } => Self::Left { account },
             News::Told(json) => Self::Told { value: serde_json::from_slice(json).ok() },

@@ -47,6 +47,12 @@ pub fn stored_module(data_dir: &Path, hash: [u8; 32]) -> Result<Option<Bytes>, F
     Ok(bytes.filter(|it| blake3::hash(it) == hash))
 }
 
+/// Whether a data directory has ever kept a module.
+#[doc(hidden)]
+pub fn has_modules(data_dir: &Path) -> bool {
+    data_dir.join(FOLDER).exists()
+}
+
 impl ModuleStore {
     /// The caller holds the lock on the data directory.
     pub fn open(data_dir: &Path) -> Result<Self, FileError> {

@@ -1,6 +1,6 @@
 //! Other players' moves that have arrived and are not final. Each is shown once, and then confirmed or withdrawn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::task::Context;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::News;
 use crate::envelope::{Body, Turn, unwrap};
 use crate::prediction::Shown;
 use crate::record::Record;
-use crate::replica::Replica;
+use crate::replica::Note;
 
 /// Asking this often adds 4 ms on average, and keeps all of this out of the peer's own work.
 const ASK_EVERY: Duration = Duration::from_millis(8);
@@ -50,22 +50,23 @@ pub(crate) struct Guesses {
 }
 
 impl Guesses {
-    pub fn want(&mut self, is_wanted: bool, news: &mut VecDeque<News>) {
+    pub fn want(&mut self, is_wanted: bool, news: &mut Vec<News>) {
         if !is_wanted {
             self.withdraw(None, news);
-            self.arrived = Tentative::default();
+            (self.arrived, self.pause) = Default::default();
+        } else if self.pause.is_none() {
+            self.pause = Some(Delay::new(Duration::ZERO));
         }
-        self.pause = is_wanted.then(|| Delay::new(Duration::ZERO));
     }
 
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, replica: &mut Replica) {
+    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, game: (Position, &Record), news: &mut Vec<News>) {
         while self.pause.as_mut().is_some_and(|it| it.poll_unpin(cx).is_ready()) {
             if node.update_tentative(&mut self.arrived) {
                 self.on_arrivals();
             }
             self.pause = Some(Delay::new(ASK_EVERY));
         }
-        self.show(node.id(), replica);
+        self.show(node.id(), game, news);
     }
 
     fn on_arrivals(&mut self) {
@@ -76,19 +77,19 @@ impl Guesses {
     }
 
     /// The moves to predict. One that follows a withdrawn move stays open until its own round is sealed.
-    pub fn in_turn(&self, record: &Record) -> Vec<Shown<'_>> {
+    pub fn in_turn(&self, record: &Record) -> Vec<Shown> {
         let mut lasts = BTreeMap::new();
         let all = self.open.iter().map(|(id, guess)| (id.broadcaster, guess));
         let in_turn = all.filter(|&(player, guess)| {
             guess.takes_turn(lasts.entry(player).or_insert_with(|| record.last_move(player)))
         });
-        in_turn.map(|(player, guess)| (guess.serial, player, &guess.json)).collect()
+        in_turn.map(|(player, guess)| (guess.serial, player, guess.json.clone())).collect()
     }
 
     /// Shows the moves that would get their turn, so never a second copy of one. It waits until the game has read
     /// all that is final, and has withdrawn what missed its round.
-    fn show(&mut self, me: PeerId, replica: &mut Replica) {
-        if replica.record.position != self.arrived.position
+    fn show(&mut self, me: PeerId, (position, record): (Position, &Record), news: &mut Vec<News>) {
+        if position != self.arrived.position
             || self.open.values().next().is_some_and(|it| it.due.is_some())
             || !std::mem::take(&mut self.has_news)
         {
@@ -101,35 +102,36 @@ impl Guesses {
                 continue;
             };
             let guess = Guess { serial: self.shown + 1, json: json.clone(), turn, due: None };
-            let last = lasts.entry(player).or_insert_with(|| replica.record.last_move(player));
+            let last = lasts.entry(player).or_insert_with(|| record.last_move(player));
             if guess.takes_turn(last)
                 && self.open.len() < MAX_OPEN
                 && !self.open.contains_key(&event)
             {
                 self.shown += 1;
                 self.open.insert(event, guess);
-                let account = replica.record.account(player);
-                replica.news.push_back(News::Tentative { event, account, json });
+                let account = record.account(player);
+                news.push(News::Tentative { event, account, json });
             }
         }
     }
 
-    /// An event has been applied, with this `news`. Unless that is of the move that was shown, it is withdrawn.
-    pub fn confirm(&mut self, event: EventId, news: &mut VecDeque<News>) {
-        let Some(guess) = self.open.remove(&event) else { return };
-        if !news.iter().any(|it| matches!(it, News::Move { json, .. } if *json == guess.json)) {
-            let before = news.iter().position(|it| matches!(it, News::Move { .. }));
-            news.insert(before.unwrap_or(news.len()), News::Withdrawn(event));
+    /// An event has been applied, with these `notes`. Unless those are of the move that was shown, it is withdrawn.
+    /// Returns whether it was shown.
+    pub fn confirm(&mut self, event: EventId, notes: &mut Vec<Note>) -> bool {
+        let Some(guess) = self.open.remove(&event) else { return false };
+        if !notes.iter().any(|it| matches!(it, Note::News(News::Move { json, .. }, _) if *json == guess.json)) {
+            notes.insert(0, Note::News(News::Withdrawn(event), None));
         }
+        true
     }
 
     /// Withdraws the moves that would have come by `position`, or all. It says whether there were any.
-    pub fn withdraw(&mut self, position: Option<Position>, news: &mut VecDeque<News>) -> bool {
+    pub fn withdraw(&mut self, position: Option<Position>, news: &mut Vec<News>) -> bool {
         let before = self.open.len();
         while let Some(first) = self.open.first_entry()
             && position.is_none_or(|at| first.get().due.is_some_and(|due| due <= at))
         {
-            news.push_back(News::Withdrawn(first.remove_entry().0));
+            news.push(News::Withdrawn(first.remove_entry().0));
         }
         self.open.len() < before
     }
@@ -138,7 +140,7 @@ impl Guesses {
 #[cfg(test)]
 #[test]
 fn a_move_that_misses_its_round_is_withdrawn_before_its_second_copy_shows() {
-    use murmuration::{Timestamp, World};
+    use murmuration::Timestamp;
 
     use crate::envelope::wrap;
 
@@ -148,22 +150,23 @@ fn a_move_that_misses_its_round_is_withdrawn_before_its_second_copy_shows() {
     let payload = wrap(Turn { number: 5, follows: 0, unsettled: 5 }, &Body::Move("7".into()));
     let shown =
         |round| News::Tentative { event: id(round), account: bob.to_string(), json: "7".into() };
-    let (mut guesses, mut replica) = (Guesses::default(), Replica::new(World::new(me)));
+    let (mut guesses, record, mut news) = (Guesses::default(), Record::default(), Vec::new());
     guesses.arrived.events = vec![(id(1), payload.clone()), (id(2), payload)];
     guesses.on_arrivals();
-    guesses.show(me, &mut replica);
+    guesses.show(me, (Position(0), &record), &mut news);
 
     guesses.arrived.events.remove(0);
     (guesses.arrived.head.0, guesses.arrived.position) = (1, Position(9));
     guesses.on_arrivals();
-    guesses.show(me, &mut replica);
-    assert!(!guesses.withdraw(Some(Position(8)), &mut replica.news));
-    assert!(guesses.withdraw(Some(Position(9)), &mut replica.news));
-    replica.record.position = Position(9);
-    guesses.show(me, &mut replica);
+    guesses.show(me, (Position(0), &record), &mut news);
+    assert!(!guesses.withdraw(Some(Position(8)), &mut news));
+    assert!(guesses.withdraw(Some(Position(9)), &mut news));
+    guesses.show(me, (Position(9), &record), &mut news);
     // A cheater's event was sealed with another payload.
-    guesses.confirm(id(2), &mut replica.news);
-    assert_eq!(replica.news, [shown(1), News::Withdrawn(id(1)), shown(2), News::Withdrawn(id(2))]);
+    let mut notes = Vec::new();
+    assert!(guesses.confirm(id(2), &mut notes));
+    assert!(matches!(notes[..], [Note::News(News::Withdrawn(it), None)] if it == id(2)));
+    assert_eq!(news, [shown(1), News::Withdrawn(id(1)), shown(2)]);
 }
 
 #[cfg(test)]
@@ -177,7 +180,9 @@ fn a_move_is_not_predicted_without_the_one_before_it_or_once_a_copy_is_final() {
         guesses.open.insert(EventId { timestamp, broadcaster: bob, sequence: 0 }, guess);
     }
     assert_eq!(guesses.in_turn(&record).len(), 2);
-    record.players.entry(bob).or_default().admit(turn(1));
+    let mut player = crate::record::Player::default();
+    player.turns.admit(turn(1));
+    record.put_player(bob, &player);
     assert_eq!(guesses.in_turn(&record).len(), 1);
     guesses.open.pop_first();
     assert!(guesses.in_turn(&Record::default()).is_empty());

@@ -18,6 +18,10 @@ impl Signal {
         *self.0.borrow()
     }
 
+    pub fn notify(&self) {
+        self.0.send_modify(|count| *count += 1);
+    }
+
     /// Ends once the count is not `seen`.
     pub fn changed(&self, seen: u64) -> impl Future<Output = ()> + use<> {
         let mut count = self.0.subscribe();
@@ -33,6 +37,6 @@ impl Signal {
 
 impl Wake for Signal {
     fn wake(self: Arc<Self>) {
-        self.0.send_modify(|count| *count += 1);
+        self.notify();
     }
 }

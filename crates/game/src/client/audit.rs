@@ -1,0 +1,73 @@
+//! Compares a client's game of one topic with the world's sealed snapshots.
+//!
+//! Such a client learns where a snapshot fell only once it has played on. So it keeps a pointer to its game every so
+//! often, with the events since. When a sealed section comes, it plays from the last pointer before that up to it.
+
+use std::collections::VecDeque;
+
+use murmuration_chain::types::Position;
+use murmuration_client::{Client, Delivery, Item, SealedSections};
+
+use crate::engine::{Dispute, Rival};
+use crate::game::{Game, Progress};
+use crate::replica::Stage;
+
+/// A comparison runs at most so many events again, which fits in a frame.
+const STRETCH_EVENTS: usize = 128;
+/// It forgets older events than these take, even if no snapshot is sealed. Each counts for what it may keep alive.
+const MOST_BYTES: usize = 64 << 20;
+const EVENT_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Audit {
+    /// The game as it was, and the events that it then took.
+    stretches: VecDeque<(Game, Vec<Item>)>,
+    bytes: usize,
+    /// It wants a snapshot past this position.
+    after: Position,
+}
+
+fn size(item: &Item) -> usize {
+    EVENT_BYTES + if let Delivery::Event(it) = &item.delivery { it.payload.len() } else { 0 }
+}
+
+impl Audit {
+    /// The game has been loaded, or has taken an item.
+    pub fn note(&mut self, game: &Game, item: Option<&Item>) {
+        let (Some(item), Some((_, events))) = (item, self.stretches.back_mut()) else {
+            (self.stretches, self.bytes) = ([(game.clone(), Vec::new())].into(), 0);
+            self.after = game.clock.position;
+            return;
+        };
+        self.bytes += size(item);
+        events.push(item.clone());
+        if events.len() >= STRETCH_EVENTS || game.clock.position == game.clock.rescued_at {
+            self.stretches.push_back((game.clone(), Vec::new()));
+        }
+        if self.bytes > MOST_BYTES {
+            self.forget_one();
+            self.after = self.after.max(self.stretches[0].0.clock.position);
+        }
+    }
+
+    fn forget_one(&mut self) {
+        self.bytes -= self.stretches.pop_front().iter().flat_map(|it| &it.1).map(size).sum::<usize>();
+    }
+
+    /// The game must have taken all that the client has.
+    pub fn compare(&mut self, client: &mut Client, stage: &mut Stage) -> Option<Dispute> {
+        let SealedSections { position, bytes, reached } = client.sealed_sections(self.after)?;
+        self.after = reached;
+        while self.stretches.get(1).is_some_and(|it| it.0.clock.position <= position) {
+            self.forget_one();
+        }
+        let sealed = Game::decode(&bytes).and_then(|it| Some((it.clock.time_ms, it.replicas.first()?.hash())));
+        let (time_ms, rival) = (sealed.map(|it| it.0), Rival::Replica(sealed.unwrap_or_default().1));
+        let (mut copy, events) = self.stretches.front().filter(|it| it.0.clock.position <= position)?.clone();
+        for item in events.iter().filter(|it| it.place.position <= position) {
+            while matches!(copy.step(stage, item).ok()?, Progress::Fired) {}
+        }
+        while copy.fire(stage, time_ms.unwrap_or_default()).ok()? {}
+        (Rival::Replica(copy.replicas.first()?.hash()) != rival).then_some(Dispute { position, time_ms, rival, is_sealed: true })
+    }
+}

@@ -1,0 +1,144 @@
+//! A game on a member. Its engine has a thread of its own, so neither the screen nor a vote waits for a rule.
+
+mod link;
+mod repair;
+mod saver;
+mod session;
+mod signal;
+mod tentative;
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::task::{Context, Waker};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use murmuration::{Delivery, Gap, HAS_GAME, Node, Position, Stopped, Topic};
+use murmuration_module::Module;
+
+use self::link::Member;
+pub(crate) use self::repair::Restarts;
+pub use self::session::{Activation, JsonSession};
+pub(crate) use self::signal::Signal;
+use crate::activation::Terms;
+use crate::engine::{Engine, Manner, Order};
+use crate::game::Game;
+use crate::outbox::Outbox;
+use crate::screen::Desk;
+use crate::{GameError, Opening, lock};
+
+/// A game that is behind leaves a batch this often: twice in a frame at 60 Hz.
+const SLICE: Duration = Duration::from_millis(8);
+/// How often it looks at its peer's status when nothing wakes it.
+const TICK: Duration = Duration::from_millis(100);
+
+/// What a session and its thread share.
+pub(crate) struct Shared {
+    desk: Arc<Desk>,
+    /// It changes after a repair.
+    node: Mutex<Node>,
+    topic: Option<Topic>,
+    /// Once the outbox is open, whether the folder had had a session before.
+    has_played: Mutex<Option<bool>>,
+    /// Wakes the thread.
+    work: Arc<Signal>,
+    /// Wakes the screen.
+    pub news: Arc<Signal>,
+    is_closed: AtomicBool,
+    /// The thread sets this before it stops its peer for a repair. Whoever passes on the new peer clears it.
+    pub is_repairing: tokio::sync::watch::Sender<bool>,
+    restarts: Arc<Restarts>,
+}
+
+impl Shared {
+    fn node(&self) -> Node {
+        lock(&self.node).clone()
+    }
+
+    /// Returns whether the folder had had a session before this one.
+    fn open_outbox(&self) -> Result<bool, GameError> {
+        let (node, mut has_played) = (self.node(), lock(&self.has_played));
+        if has_played.is_none() {
+            let folder = &node.options().data_dir;
+            let was_marked = folder.join(HAS_GAME).exists();
+            let mut outbox = Outbox::open(folder, node.id(), self.topic.as_ref())?;
+            outbox.enter(&node.world_name(), folder)?;
+            (*lock(&self.desk.player.outbox), *has_played) = (outbox, Some(was_marked));
+        }
+        Ok(*has_played == Some(true))
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::SeqCst)
+    }
+
+    /// Blocks until the world is known to have a module, or the owner activates one here.
+    fn lie_dormant(&self) -> Result<(), GameError> {
+        let (node, waker) = (self.node(), Waker::from(self.work.clone()));
+        let mut found = pin!(until_module(&node));
+        loop {
+            let seen = self.work.count();
+            if self.is_closed() {
+                return Err(Stopped::Shutdown.into());
+            } else if lock(&self.has_played).is_some() {
+                return Ok(());
+            } else if let std::task::Poll::Ready(result) = found.poll_unpin(&mut Context::from_waker(&waker)) {
+                return Ok(result?);
+            }
+            self.work.wait(seen, Duration::from_secs(3600));
+        }
+    }
+
+    fn run(self: &Arc<Self>, opening: &Opening, is_stepwise: bool, orders: &mpsc::Receiver<Order>) -> Result<(), GameError> {
+        self.lie_dormant()?;
+        let mut link = Member::new(self.clone(), self.open_outbox()?, !opening.is_daemon);
+        let manner = Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
+        let mut engine = Engine::new(self.desk.clone(), opening, manner);
+        while !self.is_closed() && lock(&self.desk.tray).ended.is_none() {
+            let seen = self.work.count();
+            for order in orders.try_iter() {
+                match futures_executor::block_on(self.node().keep_module(order.module.clone())) {
+                    Ok(_) => engine.patch(order),
+                    Err(error) => engine.refuse_patch(order.id, error.to_string()),
+                }
+            }
+            let deadline = Instant::now() + SLICE;
+            let has_more = engine.work(&mut link, || Instant::now() < deadline);
+            if !lock(&self.desk.tray).batches.is_empty() {
+                self.news.notify();
+            }
+            if !has_more {
+                self.work.wait(seen, TICK);
+            }
+        }
+        link.close();
+        Ok(())
+    }
+}
+
+/// Ends once the world is known to have a module. Until then it leaves the world's snapshots to whatever else takes them.
+async fn until_module(node: &Node) -> Result<(), Stopped> {
+
+    if node.world().module().is_some() || murmuration::has_modules(&node.options().data_dir) {
+        return Ok(());
+    }
+    let mut after = node.place();
+    loop {
+        let mut stream = node.subscribe(after);
+        let through = loop {
+            match stream.next().await {
+                Ok(Delivery::Event(it)) if Terms::in_event(node.world(), &it.payload, 0).is_some() => return Ok(()),
+                Ok(Delivery::Gap(Gap::Lost { through, .. })) => break through,
+                Ok(_) => {}
+                Err(Stopped::GivenUp(it)) if !it.needs_repair => break Position(0),
+                Err(stopped) => return Err(stopped),
+            }
+        };
+        after = if through > Position(0) { stream.bookmark() } else { node.place() };
+        node.live().await?;
+        if node.read_snapshot(Position(0)).await?.is_some_and(|it| Game::has_made(&it.bytes)) {
+            return Ok(());
+        }
+    }
+}
