@@ -22,7 +22,9 @@ impl Replica {
         }
         self.charge(Some(player), 2 * SIGNATURE_STEPS);
         let name = proof.and_then(|it| it.account_of(stage.world, player));
-        if name.is_some() != proof.is_some() || Gate::new(stage.world).check(player, certificate).is_err() {
+        if name.is_some() != proof.is_some()
+            || Gate::new(stage.world).check(player, certificate).is_err()
+        {
             return Ok(Outcome::Illegal("the owner has not named that account".into()));
         }
         self.record.put_standing(player, certificate.into());
@@ -30,7 +32,12 @@ impl Replica {
     }
 
     /// A key joins before it can show its account. So the rules see the old account leave, and the new one join.
-    pub fn rename(&mut self, stage: &mut Stage, player: PeerId, name: Option<&str>) -> Result<(), Halt> {
+    pub fn rename(
+        &mut self,
+        stage: &mut Stage,
+        player: PeerId,
+        name: Option<&str>,
+    ) -> Result<(), Halt> {
         let has_news = stage.world.presence && name != self.record.name(player).as_deref();
         if has_news {
             self.greet(stage, player, false, true)?;

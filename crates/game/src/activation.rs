@@ -51,7 +51,8 @@ impl Terms {
     /// Its event.
     pub fn sign(self, world: &World, owner: &Identity) -> Bytes {
         let version = NO_NATIVE_VERSION.to_le_bytes();
-        let stop = owner.sign(&[&b"murmuration activate rules"[..], &world.id(), &version].concat());
+        let stop =
+            owner.sign(&[&b"murmuration activate rules"[..], &world.id(), &version].concat());
         let activation = Signed { terms: self, signature: owner.sign(&self.statement(world)) };
         wrap(Turn::ANY, &Body::Activation(NO_NATIVE_VERSION, stop, Some(activation.into())))
     }

@@ -9,7 +9,7 @@ use murmuration_module::Limits;
 use serde::{Deserialize, Serialize};
 
 /// The steps that each pool gains in a millisecond: the common one, the reserve and the world's.
-const RATES: [u64; 3] = [700_000, 200_000, 100_000];
+const RATES: [u64; 3] = [500_000, 150_000, 50_000];
 /// A pool holds what it gains in this time, and at least enough for four whole rules.
 const FULL_AFTER_MS: u64 = 2_000;
 /// A low pool offers one part in so many.
@@ -20,7 +20,7 @@ const CREDIT_RATE: u64 = 1_000;
 const MOST_SHARES: u64 = 16;
 
 /// The layer's own work around a rule. One that is offered no more than this is not begun.
-pub(crate) const RULE_STEPS: u64 = 10_000;
+pub(crate) const RULE_STEPS: u64 = 20_000;
 /// Checking one signature.
 pub(crate) const SIGNATURE_STEPS: u64 = 200_000;
 /// Reading one byte of a showdown's result, which its bidder pays for in advance.

@@ -43,7 +43,8 @@ fn name_key(name: &str) -> Vec<u8> {
 impl Bids {
     /// Its own key, and those by which it is found.
     fn keys(&self) -> [Vec<u8>; 3] {
-        let by_time = [name_key(&self.terms.name), crate::millis(self.terms.commit_by).to_be_bytes().into()];
+        let by_time =
+            [name_key(&self.terms.name), crate::millis(self.terms.commit_by).to_be_bytes().into()];
         [key(Kind::Showdown, &[]), key(Kind::ShowdownById, &[&self.id]), by_time.concat()]
             .map(|it| [it, self.serial.to_be_bytes().into()].concat())
     }
@@ -66,7 +67,8 @@ impl Bids {
 
     /// Whether a commitment of this key would count. Only an account's first does.
     pub fn awaits(&self, record: &Record, player: PeerId, account: &str) -> bool {
-        let taken = [part(self.serial, STAKE, &player.0), part(self.serial, ACCOUNT, account.as_bytes())];
+        let taken =
+            [part(self.serial, STAKE, &player.0), part(self.serial, ACCOUNT, account.as_bytes())];
         self.admits(record, player) && taken.iter().all(|it| record.0.get(it).is_none())
     }
 }
@@ -81,7 +83,9 @@ impl Record {
         let [own, by_id, by_name] = bids.keys();
         self.put(&own, &bids);
         [by_id, by_name].iter().for_each(|it| self.0.put(it, &[]));
-        tally.into_stakes().for_each(|(player, it)| self.put_stake(serial, player, it, account(player)));
+        tally
+            .into_stakes()
+            .for_each(|(player, it)| self.put_stake(serial, player, it, account(player)));
     }
 
     fn put_stake(&mut self, serial: u64, player: PeerId, stake: Stake, account: String) {
@@ -120,11 +124,13 @@ impl Record {
         let id = event.payload.strip_prefix(SHOWDOWN_PREFIX).and_then(|it| it.get(..32));
         let (author, mut added) = (event.id.broadcaster, 0);
         for mut bids in Vec::from_iter(id.iter().flat_map(|it| self.showdowns(it))) {
-            let known = self.get::<(Stake, String)>(&part(bids.serial, STAKE, &author.0)).map(|it| it.1);
+            let known =
+                self.get::<(Stake, String)>(&part(bids.serial, STAKE, &author.0)).map(|it| it.1);
             // The account comes three times, the key once, and the value both as JSON and in hexadecimal.
             let bytes = if known.is_some() { 0 } else { 256 + 3 * event.payload.len() as u64 };
             let account = known.clone().unwrap_or_else(|| self.account(author));
-            let is_barred = !bids.awaits(self, author, &account) || bids.result_bytes + bytes > MAX_RESULT_BYTES;
+            let is_barred = !bids.awaits(self, author, &account)
+                || bids.result_bytes + bytes > MAX_RESULT_BYTES;
             if known.is_none() && is_barred {
                 continue;
             }
@@ -148,7 +154,8 @@ impl Record {
                 stakes.push((PeerId(player), stake));
             }
         }
-        let tally = self.bids(&serial.to_be_bytes()).map(|it| Tally::of_stakes(it.terms, it.id, stakes));
+        let tally =
+            self.bids(&serial.to_be_bytes()).map(|it| Tally::of_stakes(it.terms, it.id, stakes));
         let nothing = || Revealed { values: BTreeMap::new(), withheld: [].into(), seed: None };
         let Revealed { values, withheld, seed } = tally.map_or_else(nothing, |it| it.result());
         let values = || values.iter().map(|(player, value)| (&*accounts[player], value));
@@ -157,14 +164,18 @@ impl Record {
             bytes: values().map(|(account, value)| (account, hex::encode(value))).collect(),
             withheld: withheld.iter().map(|it| &*accounts[it]).collect(),
             seed: seed.map(hex::encode),
-            keys: accounts.iter().map(|(player, account)| (&**account, hex::encode(player.0))).collect(),
+            keys: accounts
+                .iter()
+                .map(|(player, account)| (&**account, hex::encode(player.0)))
+                .collect(),
         };
         to_raw_value(&result).expect("a result is plain data")
     }
 
     pub fn close_showdown(&mut self, serial: u64) {
         let bidders = self.under::<32>(&part(serial, STAKE, &[]));
-        let bidders = bidders.map(|it| key(Kind::ShowdownOfPlayer, &[&it.0, &serial.to_be_bytes()]));
+        let bidders =
+            bidders.map(|it| key(Kind::ShowdownOfPlayer, &[&it.0, &serial.to_be_bytes()]));
         let own = self.bids(&serial.to_be_bytes()).into_iter().flat_map(|it| it.keys());
         Vec::from_iter(bidders.chain(own)).iter().for_each(|it| _ = self.0.delete(it));
         self.0.delete_prefix(&part(serial, &[], &[]));

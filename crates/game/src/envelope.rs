@@ -1,7 +1,9 @@
 //! A move as an event's payload. `docs/wire.md` has the format.
 
 use bytes::Bytes;
-use murmuration_chain::types::{AccountProof, Certificate, MAX_PAYLOAD_BYTES, Revocation, Signature};
+use murmuration_chain::types::{
+    AccountProof, Certificate, MAX_PAYLOAD_BYTES, Revocation, Signature,
+};
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 

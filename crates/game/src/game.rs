@@ -61,14 +61,17 @@ struct LastSnapshot {
 pub(crate) enum Progress {
     /// It has fired a timer that comes first, and must be given the item again.
     Fired,
-    Applied { is_snapshot_due: bool },
+    Applied {
+        is_snapshot_due: bool,
+    },
     /// Nothing, since this is an activation that takes effect at an earlier position.
     Rescue(Terms),
 }
 
 /// The topics that a manifest lists, in order, or `None` alone.
 pub(crate) fn topics_of(manifest: &Manifest) -> Result<Vec<Option<Topic>>, String> {
-    let parse = |it: &String| it.parse().map(Some).map_err(|why| format!("the topic {it:?}: {why}"));
+    let parse =
+        |it: &String| it.parse().map(Some).map_err(|why| format!("the topic {it:?}: {why}"));
     let topics: BTreeSet<_> = manifest.topics.iter().map(parse).collect::<Result<_, _>>()?;
     if topics.len() > MAX_TOPICS || topics.len() < manifest.topics.len() {
         return Err(format!("a game has at most {MAX_TOPICS} topics, and each once"));
@@ -85,7 +88,11 @@ pub(crate) fn sections_of(snapshot: &Bytes) -> Vec<(Option<Topic>, Bytes)> {
 
 impl Stage<'_> {
     /// Works on a replica. Unless it is the player's, its news is dropped.
-    fn on<T>(&mut self, replica: &mut Arc<Replica>, work: impl FnOnce(&mut Replica, &mut Self) -> T) -> T {
+    fn on<T>(
+        &mut self,
+        replica: &mut Arc<Replica>,
+        work: impl FnOnce(&mut Replica, &mut Self) -> T,
+    ) -> T {
         let (replica, before) = (Arc::make_mut(replica), self.notes.len());
         let result = work(replica, self);
         if self.topic.is_some() && replica.topic.as_ref() != self.topic {
@@ -98,7 +105,8 @@ impl Stage<'_> {
 impl Game {
     fn new(replicas: Vec<Arc<Replica>>, clock: Clock) -> Self {
         let last_snapshot = LastSnapshot::default();
-        let mut game = Self { replicas, clock, time_ms: clock.time_ms, quiet_until_ms: 0, last_snapshot };
+        let mut game =
+            Self { replicas, clock, time_ms: clock.time_ms, quiet_until_ms: 0, last_snapshot };
         game.note_snapshot();
         game
     }
@@ -113,7 +121,9 @@ impl Game {
     ) -> Result<Result<Self, String>, Halt> {
         let manifest = stage.library.judge(module)?.map(|it| it.module().manifest().clone());
         let blank = manifest.and_then(|manifest| {
-            let topics = topics_of(&manifest)?.into_iter().filter(|it| only.is_none() || it.as_ref() == only);
+            let topics = topics_of(&manifest)?
+                .into_iter()
+                .filter(|it| only.is_none() || it.as_ref() == only);
             Ok(Vec::from_iter(topics.map(|it| Replica::new(it, module, &manifest))))
         });
         let first = blank.and_then(|blank| match native {
@@ -178,8 +188,14 @@ impl Game {
 
     /// Whether it has had all events up to a position at this time, given the item that comes `next`. A game of one
     /// topic may never be shown that position.
-    pub fn has_reached(&self, (position, time_ms): (Position, Option<u64>), next: Option<&Item>) -> bool {
-        let is_later = |it: &Item| it.place.position > position || time_ms.is_some_and(|at| millis(it.time) > at);
+    pub fn has_reached(
+        &self,
+        (position, time_ms): (Position, Option<u64>),
+        next: Option<&Item>,
+    ) -> bool {
+        let is_later = |it: &Item| {
+            it.place.position > position || time_ms.is_some_and(|at| millis(it.time) > at)
+        };
         self.clock.position >= position || next.is_some_and(is_later)
     }
 
@@ -188,7 +204,11 @@ impl Game {
         if time_ms < self.quiet_until_ms {
             return Ok(false);
         }
-        let timers = self.replicas.iter().zip(0..).filter_map(|(it, place)| Some((it.record.next_timer()?, place)));
+        let timers = self
+            .replicas
+            .iter()
+            .zip(0..)
+            .filter_map(|(it, place)| Some((it.record.next_timer()?, place)));
         let next = timers.min();
         self.quiet_until_ms = next.map_or(u64::MAX, |it| it.0.0);
         let Some((id, place)) = next.filter(|it| it.0.0 <= time_ms) else { return Ok(false) };
@@ -211,10 +231,13 @@ impl Game {
         let mut is_patched = false;
         if let Some(place) = self.place_of(topic) {
             let terms = Terms::in_event(stage.world, payload, self.replicas[place].head.activation);
-            if let Some(terms) = terms.filter(|it| it.base.is_some() && it.serial > self.activation()) {
+            if let Some(terms) =
+                terms.filter(|it| it.base.is_some() && it.serial > self.activation())
+            {
                 return Ok(Progress::Rescue(terms));
             }
-            let (replica, terms) = (&mut self.replicas[place], terms.filter(|it| it.base.is_none()));
+            let (replica, terms) =
+                (&mut self.replicas[place], terms.filter(|it| it.base.is_none()));
             stage.library.get(replica.module())?;
             terms.map(|it| stage.library.judge(it.module())).transpose()?;
             let timers_set = replica.head.timers_set;
@@ -223,7 +246,9 @@ impl Game {
                 match (&item.delivery, terms) {
                     (_, Some(terms)) => it.activate(stage, terms),
                     (Delivery::Event(event), _) => it.event(stage, event),
-                    (Delivery::Presence(presence), _) => it.presence(stage, presence.peer, presence.joined),
+                    (Delivery::Presence(presence), _) => {
+                        it.presence(stage, presence.peer, presence.joined)
+                    }
                     _ => unreachable!("no other item has a position"),
                 }
             })?;
@@ -231,7 +256,9 @@ impl Game {
                 let next = replica.record.next_timer().map_or(u64::MAX, |it| it.0);
                 self.quiet_until_ms = self.quiet_until_ms.min(next);
             }
-            is_patched = terms.is_some_and(|terms| self.replicas.iter().all(|it| it.head.activation == terms.serial));
+            is_patched = terms.is_some_and(|terms| {
+                self.replicas.iter().all(|it| it.head.activation == terms.serial)
+            });
         }
         (self.clock.position, self.clock.time_ms, self.time_ms) = (position, time_ms, time_ms);
         self.last_snapshot.log_bytes_since += EVENT_BYTES + payload.len() as u64;
@@ -249,21 +276,26 @@ impl Game {
     fn is_snapshot_due(&self) -> bool {
         let LastSnapshot { time_ms, bytes, log_bytes_since } = self.last_snapshot;
         (self.clock.position.0.is_multiple_of(SNAPSHOT_STEP) && log_bytes_since >= bytes)
-            || self.clock.time_ms.saturating_sub(time_ms) >= SNAPSHOT_MS_PER_MIB * (bytes >> 20).max(1)
+            || self.clock.time_ms.saturating_sub(time_ms)
+                >= SNAPSHOT_MS_PER_MIB * (bytes >> 20).max(1)
     }
 
     fn note_snapshot(&mut self) {
-        let bytes: u64 = self.replicas.iter().map(|it| it.record.0.bytes() + it.state.store().bytes()).sum();
+        let bytes: u64 =
+            self.replicas.iter().map(|it| it.record.0.bytes() + it.state.store().bytes()).sum();
         // Rounded up, so that a game that has drifted a little still takes its snapshots where the others do.
         let bytes = bytes.next_power_of_two();
-        self.last_snapshot = LastSnapshot { time_ms: self.clock.time_ms, bytes, log_bytes_since: 0 };
+        self.last_snapshot =
+            LastSnapshot { time_ms: self.clock.time_ms, bytes, log_bytes_since: 0 };
     }
 
     /// Its snapshot. This takes as long as the state is large, so a member does it on another thread.
     pub fn encode(&self) -> Bytes {
         let section = |it: &Replica| {
             let (record, state) = (it.record.0.encode(), it.state.encode());
-            Bytes::from([PREFIX, &pack(&(self.clock, &it.head, record.len())), &record, &state].concat())
+            Bytes::from(
+                [PREFIX, &pack(&(self.clock, &it.head, record.len())), &record, &state].concat(),
+            )
         };
         match &self.replicas[..] {
             [only] if only.topic.is_none() => section(only),
@@ -283,7 +315,8 @@ impl Game {
         let (mut clock, mut replicas) = (Clock::default(), Vec::new());
         for (topic, section) in sections_of(snapshot) {
             let (head, length, rest): (Head, usize, _);
-            ((clock, head, length), rest) = postcard::take_from_bytes(section.strip_prefix(PREFIX)?).ok()?;
+            ((clock, head, length), rest) =
+                postcard::take_from_bytes(section.strip_prefix(PREFIX)?).ok()?;
             let (record, state) = rest.split_at_checked(length)?;
             let (record, state) = (Record(Store::decode(record).ok()?), State::decode(state).ok()?);
             head.pools.is_sound().then_some(())?;

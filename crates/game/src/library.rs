@@ -69,13 +69,19 @@ impl Call<'_> {
                 ("migrate", Some(&*from), None)
             }
         };
-        let (key, account) = self.player.map_or((String::new(), ""), |it| (hex::encode(it.0.0), it.1));
+        let (key, account) =
+            self.player.map_or((String::new(), ""), |it| (hex::encode(it.0.0), it.1));
         let topic = self.topic.map(Topic::to_string);
         let input = (name, call, account, key, self.time_ms, self.position.0, topic, revealed);
         serde_json::to_vec(&input).ok()
     }
 
-    pub fn run(&self, rules: &mut Instance, state: &mut State, limits: Limits) -> Result<Ran, MachineError> {
+    pub fn run(
+        &self,
+        rules: &mut Instance,
+        state: &mut State,
+        limits: Limits,
+    ) -> Result<Ran, MachineError> {
         let Some(input) = self.input() else {
             let (timers, told, log) = Default::default();
             return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });

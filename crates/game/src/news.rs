@@ -174,6 +174,10 @@ impl FromStr for Cursor {
             })(),
             _ => None,
         };
-        cursor.ok_or_else(|| GameError::BadRequest(format!("{text:?} is not a cursor; pass one just as it came with news")))
+        cursor.ok_or_else(|| {
+            GameError::BadRequest(format!(
+                "{text:?} is not a cursor; pass one just as it came with news"
+            ))
+        })
     }
 }

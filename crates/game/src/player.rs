@@ -45,7 +45,12 @@ pub(crate) struct Sender {
 }
 
 impl Player {
-    pub fn new(world: &World, (id, certificate): (PeerId, Option<Certificate>), secret: [u8; 32], outbox: Outbox) -> Self {
+    pub fn new(
+        world: &World,
+        (id, certificate): (PeerId, Option<Certificate>),
+        secret: [u8; 32],
+        outbox: Outbox,
+    ) -> Self {
         let mut certificate = certificate.filter(|it| Gate::new(world).check(id, it).is_ok());
         if let Some(it) = &mut certificate {
             it.account.take_if(|proof| proof.account_of(world, id).is_none());
@@ -66,11 +71,19 @@ impl Player {
     }
 
     /// Puts a commitment in the outbox, unless the player has made one. The `nonce` must be random.
-    pub fn commit(&self, record: &Record, (name, value): (&str, &[u8]), time: Duration, nonce: [u8; 16]) -> Result<(), GameError> {
+    pub fn commit(
+        &self,
+        record: &Record,
+        (name, value): (&str, &[u8]),
+        time: Duration,
+        nonce: [u8; 16],
+    ) -> Result<(), GameError> {
         let bids = record.showdown_named(name, time)?;
         bids.terms.check(Some(value)).map_err(GameError::bad_request)?;
         if !bids.admits(record, self.id) {
-            return Err(GameError::BadRequest(format!("this player is not in the showdown {name:?}")));
+            return Err(GameError::BadRequest(format!(
+                "this player is not in the showdown {name:?}"
+            )));
         }
         let mut outbox = lock(&self.outbox);
         if outbox.commitments.contains_key(&bids.id) {
@@ -109,7 +122,14 @@ impl Player {
 impl Default for Sender {
     fn default() -> Self {
         let (moves_before, has_sent_account, showdown_events, resume_at) = Default::default();
-        Self { moves_before, has_sent_account, showdown_events, window: WINDOW, pause: PAUSES[0], resume_at }
+        Self {
+            moves_before,
+            has_sent_account,
+            showdown_events,
+            window: WINDOW,
+            pause: PAUSES[0],
+            resume_at,
+        }
     }
 }
 
@@ -119,13 +139,18 @@ impl Sender {
         let account = player.unshown_account(record);
         let mut outbox = lock(&player.outbox);
         let closed = record.showdowns_of(player.id).filter(|it| time >= it.terms.commit_by);
-        let mut due = BTreeSet::from_iter(closed.filter_map(|it| it.tally(record, player.id).opening(player.id, &player.secret)));
+        let mut due = BTreeSet::from_iter(
+            closed.filter_map(|it| it.tally(record, player.id).opening(player.id, &player.secret)),
+        );
         for (id, (event, by_ms)) in outbox.commitments.iter().filter(|_| account.is_none()) {
-            let is_awaited = || record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account));
+            let is_awaited =
+                || record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account));
             due.extend((millis(time) < *by_ms && is_awaited()).then(|| event.clone()));
         }
         let sent = std::mem::replace(&mut self.showdown_events, due);
-        let mut events = Vec::from_iter(self.showdown_events.difference(&sent).map(|it| (UNNUMBERED, it.clone())));
+        let mut events = Vec::from_iter(
+            self.showdown_events.difference(&sent).map(|it| (UNNUMBERED, it.clone())),
+        );
         let has_sent_account = std::mem::replace(&mut self.has_sent_account, account.is_some());
         if let Some(body) = account {
             events.extend((!has_sent_account).then(|| (UNNUMBERED, wrap(Turn::ANY, &body))));

@@ -36,11 +36,18 @@ impl Prediction {
     }
 
     /// Returns the steps that it took. A machine that fails here will say so when the move is final.
-    fn guess(&mut self, rules: &mut Instance, player: (PeerId, &str), rule: Rule, steps: u64) -> u64 {
+    fn guess(
+        &mut self,
+        rules: &mut Instance,
+        player: (PeerId, &str),
+        rule: Rule,
+        steps: u64,
+    ) -> u64 {
         let Some(replica) = &self.base.replica else { return 0 };
         self.moves += u64::from(matches!(rule, Rule::Move(_)));
         let (time_ms, position) = (millis(self.base.time), self.base.position + self.moves);
-        let call = Call { rule, player: Some(player), time_ms, position, topic: replica.topic.as_ref() };
+        let call =
+            Call { rule, player: Some(player), time_ms, position, topic: replica.topic.as_ref() };
         let ran = call.run(rules, &mut self.state, Limits { steps, ..Limits::RULE });
         RULE_STEPS + ran.map_or(steps, |it| it.steps)
     }
@@ -51,7 +58,8 @@ impl Prediction {
             self.others = self.others.max(serial);
             if self.others_steps < OTHERS_STEPS[0] {
                 let account = replica.record.account(player);
-                self.others_steps += self.guess(rules, (player, &account), Rule::Move(&json), OTHERS_STEPS[1]);
+                self.others_steps +=
+                    self.guess(rules, (player, &account), Rule::Move(&json), OTHERS_STEPS[1]);
             }
         }
     }
@@ -69,12 +77,14 @@ impl Prediction {
             if steps == 0 {
                 return false;
             }
-            let is_stranger = || self.base.replica.iter().any(|it| it.is_stranger(&player.world, player.id));
+            let is_stranger =
+                || self.base.replica.iter().any(|it| it.is_stranger(&player.world, player.id));
             if self.own.is_none() && is_stranger() {
                 self.guess(rules, me, Rule::Joined, Limits::RULE.steps);
             }
             self.own = Some(*id);
-            steps = steps.saturating_sub(self.guess(rules, me, Rule::Move(json), Limits::RULE.steps));
+            steps =
+                steps.saturating_sub(self.guess(rules, me, Rule::Move(json), Limits::RULE.steps));
         }
         true
     }

@@ -99,9 +99,14 @@ impl Record {
     }
 
     /// The rest of each key that begins with `prefix`, if that has `N` bytes, and its value.
-    pub fn under<const N: usize>(&self, prefix: &[u8]) -> impl Iterator<Item = ([u8; N], &[u8])> + use<'_, N> {
+    pub fn under<const N: usize>(
+        &self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = ([u8; N], &[u8])> + use<'_, N> {
         let start = prefix.len();
-        self.0.prefixed(prefix).filter_map(move |(key, value)| Some((key[start..].try_into().ok()?, value)))
+        self.0
+            .prefixed(prefix)
+            .filter_map(move |(key, value)| Some((key[start..].try_into().ok()?, value)))
     }
 
     pub fn next_timer(&self) -> Option<TimerId> {
@@ -155,8 +160,11 @@ impl Record {
 
     /// That of this key's account, as it is now.
     pub fn credit(&self, player: PeerId, now_ms: u64) -> Credit {
-        let first = || Credit { steps: 0, at_ms: self.player(player).map_or(now_ms, |it| it.since_ms) };
-        self.get(&key(Kind::Credit, &[self.account(player).as_bytes()])).unwrap_or_else(first).at(now_ms)
+        let first =
+            || Credit { steps: 0, at_ms: self.player(player).map_or(now_ms, |it| it.since_ms) };
+        self.get(&key(Kind::Credit, &[self.account(player).as_bytes()]))
+            .unwrap_or_else(first)
+            .at(now_ms)
     }
 
     pub fn spend(&mut self, player: PeerId, now_ms: u64, steps: u64) {

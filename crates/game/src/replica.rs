@@ -123,9 +123,14 @@ impl Replica {
         };
         let from = self.head.version;
         if version < from {
-            return Ok(Err(format!("the world plays by version {from}, and this module is version {version}")));
+            return Ok(Err(format!(
+                "the world plays by version {from}, and this module is version {version}"
+            )));
         } else if hash_of_topics(&topics) != self.head.topics {
-            return Ok(Err("a patch must list the same topics as the rules before it, in the same order".into()));
+            return Ok(Err(
+                "a patch must list the same topics as the rules before it, in the same order"
+                    .into(),
+            ));
         }
         let mut next = self.clone();
         (next.head.module, next.head.version) = (module.0, version);
@@ -164,8 +169,12 @@ impl Replica {
         let result = timer.ends_showdown.then(|| self.record.result(id.1));
         let prepaid = result.as_ref().map_or(0, |it| it.get().len() as u64 * RESULT_BYTE_STEPS);
         let rule = Rule::Timer(&timer.json, result.as_deref());
-        let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))? else {
-            let later = self.head.time_ms.saturating_add(FIRST_DELAY_MS << timer.delays.min(MOST_DOUBLINGS));
+        let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))?
+        else {
+            let later = self
+                .head
+                .time_ms
+                .saturating_add(FIRST_DELAY_MS << timer.delays.min(MOST_DOUBLINGS));
             timer.delays = timer.delays.saturating_add(1);
             self.record.put_timer((later, id.1), &timer);
             return Ok(());
@@ -228,7 +237,9 @@ impl Replica {
             Body::Move(json) => {
                 let ran = match stage.world.presence && !player.has_joined {
                     true => None,
-                    false => self.run(stage, Rule::Move(&json), (Some(id), Some(id)), Grant::Offered(0))?,
+                    false => {
+                        self.run(stage, Rule::Move(&json), (Some(id), Some(id)), Grant::Offered(0))?
+                    }
                 };
                 if let (None, Some(turn)) = (&ran, turn) {
                     return Ok(stage.notes.push(Note::Deferred(id, turn.number)));
@@ -250,8 +261,15 @@ impl Replica {
     }
 
     /// Tells of a move, and returns the outcome to store.
-    fn conclude_move(&mut self, stage: &mut Stage, event: &Event, json: Bytes, ran: Option<Ran>) -> Outcome {
-        let illegal = |it: &str| Outcome::Illegal(it[..it.floor_char_boundary(MAX_REASON_BYTES)].into());
+    fn conclude_move(
+        &mut self,
+        stage: &mut Stage,
+        event: &Event,
+        json: Bytes,
+        ran: Option<Ran>,
+    ) -> Outcome {
+        let illegal =
+            |it: &str| Outcome::Illegal(it[..it.floor_char_boundary(MAX_REASON_BYTES)].into());
         let stored = match ran.as_ref().map(|it| &it.verdict) {
             None => illegal("the world has no steps to spare for this move now; make it again"),
             Some(Verdict::Taken) => Outcome::Taken,
@@ -271,10 +289,18 @@ impl Replica {
     }
 
     /// Runs `joined` or `left`. Returns false if that was short of steps, which it never is if it `must` run.
-    pub fn greet(&mut self, stage: &mut Stage, player: PeerId, joined: bool, must: bool) -> Result<bool, Halt> {
+    pub fn greet(
+        &mut self,
+        stage: &mut Stage,
+        player: PeerId,
+        joined: bool,
+        must: bool,
+    ) -> Result<bool, Halt> {
         let (rule, name) = if joined { (Rule::Joined, "`joined`") } else { (Rule::Left, "`left`") };
         let terms = if must { Grant::Whole } else { Grant::Offered(0) };
-        let Some(ran) = self.run(stage, rule, (Some(player), Some(player)), terms)? else { return Ok(false) };
+        let Some(ran) = self.run(stage, rule, (Some(player), Some(player)), terms)? else {
+            return Ok(false);
+        };
         self.tell(stage, News::Presence { account: self.record.account(player), joined });
         self.conclude_unasked(stage, ran, Some(player), name);
         Ok(true)
@@ -308,26 +334,47 @@ impl Replica {
         let offer = self.offer(sponsor);
         let (steps, prepaid, is_whole) = match terms {
             Grant::Whole => (Limits::RULE.steps, 0, true),
-            Grant::Offered(prepaid) => (offer.steps().saturating_sub(RULE_STEPS), prepaid, offer.is_whole()),
+            Grant::Offered(prepaid) => {
+                (offer.steps().saturating_sub(RULE_STEPS), prepaid, offer.is_whole())
+            }
         };
         if steps == 0 {
             return Ok(None);
         }
-        let ran = self.call(stage, rule, player, Limits { steps: steps + prepaid, ..Limits::RULE })?;
+        let ran =
+            self.call(stage, rule, player, Limits { steps: steps + prepaid, ..Limits::RULE })?;
         self.pay(offer, sponsor, RULE_STEPS + ran.steps.saturating_sub(prepaid));
         let is_short = !is_whole && matches!(ran.verdict, Verdict::Failed(Failure::Steps, _));
         Ok((!is_short).then_some(ran))
     }
 
-    fn call(&mut self, stage: &mut Stage, rule: Rule, player: Option<PeerId>, limits: Limits) -> Result<Ran, Halt> {
-        let (account, Head { time_ms, position, .. }) = (player.map(|it| self.record.account(it)), &self.head);
+    fn call(
+        &mut self,
+        stage: &mut Stage,
+        rule: Rule,
+        player: Option<PeerId>,
+        limits: Limits,
+    ) -> Result<Ran, Halt> {
+        let (account, Head { time_ms, position, .. }) =
+            (player.map(|it| self.record.account(it)), &self.head);
         let (time_ms, position) = (*time_ms, *position);
-        let call = Call { rule, player: player.zip(account.as_deref()), time_ms, position, topic: self.topic.as_ref() };
+        let call = Call {
+            rule,
+            player: player.zip(account.as_deref()),
+            time_ms,
+            position,
+            topic: self.topic.as_ref(),
+        };
         Ok(call.run(stage.library.get(self.module())?, &mut self.state, limits)?)
     }
 
     /// Sets a rule's timers and tells its news, or else returns why it was not taken.
-    fn conclude(&mut self, stage: &mut Stage, ran: Ran, sponsor: Option<PeerId>) -> Result<(), String> {
+    fn conclude(
+        &mut self,
+        stage: &mut Stage,
+        ran: Ran,
+        sponsor: Option<PeerId>,
+    ) -> Result<(), String> {
         stage.notes.extend(ran.log.into_iter().map(|it| Note::News(News::Logged(it), None)));
         match ran.verdict {
             Verdict::Taken => {}
@@ -340,22 +387,40 @@ impl Replica {
     }
 
     /// The same for a rule that has no outcome, so that only news can tell of its failure.
-    fn conclude_unasked(&mut self, stage: &mut Stage, ran: Ran, sponsor: Option<PeerId>, name: &str) {
+    fn conclude_unasked(
+        &mut self,
+        stage: &mut Stage,
+        ran: Ran,
+        sponsor: Option<PeerId>,
+        name: &str,
+    ) {
         let is_refused = matches!(ran.verdict, Verdict::Refused(_));
         if let (Err(words), false) = (self.conclude(stage, ran, sponsor), is_refused) {
             self.tell(stage, News::Failed(format!("{name} failed: {words}")));
         }
     }
 
-    fn set_timer(&mut self, world: &World, timer: murmuration_module::Timer, sponsor: Option<PeerId>) {
+    fn set_timer(
+        &mut self,
+        world: &World,
+        timer: murmuration_module::Timer,
+        sponsor: Option<PeerId>,
+    ) {
         let (serial, ends_showdown) = (self.head.timers_set, timer.showdown.is_some());
         let mut time_ms = self.head.time_ms.saturating_add(timer.after_ms.max(1));
         self.head.timers_set += 1;
         if let Some(it) = timer.showdown {
             let commit_by = Duration::from_millis(time_ms);
             time_ms = time_ms.saturating_add(it.reveal_ms.max(1));
-            let (reveal_by, players) = (Duration::from_millis(time_ms), it.players.into_iter().map(PeerId).collect());
-            let terms = Showdown { name: it.name, after: self.head.position, commit_by, reveal_by, players };
+            let (reveal_by, players) =
+                (Duration::from_millis(time_ms), it.players.into_iter().map(PeerId).collect());
+            let terms = Showdown {
+                name: it.name,
+                after: self.head.position,
+                commit_by,
+                reveal_by,
+                players,
+            };
             self.record.open_showdown(serial, Tally::new(&world.id(), terms), |it| it.to_string());
         }
         let timer = Timer { json: crate::bytes_of(timer.call), sponsor, delays: 0, ends_showdown };

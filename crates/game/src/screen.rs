@@ -136,10 +136,26 @@ pub(crate) struct Screen {
 
 impl Screen {
     pub fn new(player: Player, opening: &Opening, random: [u8; 32]) -> Self {
-        let (view, is_ready, told, parts, waiting, earlier, guess, is_guess_the_engines, rules) = Default::default();
-        let (desk, cursor) = (Arc::new(Desk { player, tray: Mutex::default() }), opening.after.unwrap_or_default());
+        let (view, is_ready, told, parts, waiting, earlier, guess, is_guess_the_engines, rules) =
+            Default::default();
+        let (desk, cursor) =
+            (Arc::new(Desk { player, tray: Mutex::default() }), opening.after.unwrap_or_default());
         let handed_out = Some(Vec::new());
-        let mut screen = Self { desk, view, is_ready, cursor, handed_out, told, parts, waiting, earlier, guess, is_guess_the_engines, rules, random };
+        let mut screen = Self {
+            desk,
+            view,
+            is_ready,
+            cursor,
+            handed_out,
+            told,
+            parts,
+            waiting,
+            earlier,
+            guess,
+            is_guess_the_engines,
+            rules,
+            random,
+        };
         screen.note_moves();
         screen
     }
@@ -148,7 +164,10 @@ impl Screen {
     pub fn note_moves(&mut self) {
         let (outbox, (waiting, last)) = (lock(&self.desk.player.outbox), &mut self.waiting);
         let new = outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= *last)..);
-        waiting.extend(new.take_while(|it| !outbox.unstored.contains(&it.id)).map(|it| (it.id, it.body.json())));
+        waiting.extend(
+            new.take_while(|it| !outbox.unstored.contains(&it.id))
+                .map(|it| (it.id, it.body.json())),
+        );
         *last = waiting.back().map(|it| it.0).max(*last);
     }
 
@@ -260,7 +279,9 @@ impl Screen {
                 self.handed_out.iter_mut().for_each(|it| it.push(id));
                 self.waiting.0.pop_front_if(|it| it.0 == id);
             }
-            News::Loaded(_) | News::Patched(_) => lock(&self.desk.tray).discarded.extend(self.earlier.take()),
+            News::Loaded(_) | News::Patched(_) => {
+                lock(&self.desk.tray).discarded.extend(self.earlier.take())
+            }
             News::Ready => self.is_ready = true,
             News::Waiting(..) => self.is_ready = false,
             _ => {}

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Event, EventId, Identity, PeerId, Position, Timestamp, Topic, World};
+use murmuration_chain::types::{
+    Event, EventId, Identity, PeerId, Position, Timestamp, Topic, World,
+};
 use murmuration_client::{Delivery, Item, Presence};
 use murmuration_module::ModuleId;
 
@@ -71,12 +73,16 @@ impl Replay {
 
     /// Goes on from a snapshot.
     pub fn restore(&mut self, snapshot: &Bytes) -> Result<(), GameError> {
-        let other = || GameError::Broken("that snapshot is damaged, or no module has made it".into());
+        let other =
+            || GameError::Broken("that snapshot is damaged, or no module has made it".into());
         (self.game, self.time) = (Some(Game::decode(snapshot).ok_or_else(other)?), Duration::ZERO);
         Ok(())
     }
 
-    fn with<T>(&mut self, mut work: impl FnMut(&mut Option<Game>, &mut Stage) -> Result<T, Halt>) -> Result<T, GameError> {
+    fn with<T>(
+        &mut self,
+        mut work: impl FnMut(&mut Option<Game>, &mut Stage) -> Result<T, Halt>,
+    ) -> Result<T, GameError> {
         loop {
             let Self { world, library, topic, notes, game, .. } = self;
             match work(game, &mut Stage { world, topic: topic.as_ref(), library, notes }) {
@@ -84,15 +90,24 @@ impl Replay {
                 Err(Halt::Stuck(words)) => return Err(GameError::Broken(words)),
                 Err(Halt::Needs(id)) => {
                     let file = (self.modules)(id).filter(|it| ModuleId::of(it) == id);
-                    self.library.add(&file.ok_or_else(|| GameError::Broken(format!("the module {id} is not at hand")))?);
+                    self.library.add(&file.ok_or_else(|| {
+                        GameError::Broken(format!("the module {id} is not at hand"))
+                    })?);
                 }
             }
         }
     }
 
     fn begin(&mut self, module: Option<ModuleId>) -> Result<(), GameError> {
-        let module = module.ok_or_else(|| GameError::Broken("this world began with no module, so replay it from a snapshot".into()))?;
-        self.game = Some(self.with(|_, stage| Game::begin(stage, module, None, None))?.map_err(GameError::Broken)?);
+        let module = module.ok_or_else(|| {
+            GameError::Broken(
+                "this world began with no module, so replay it from a snapshot".into(),
+            )
+        })?;
+        self.game = Some(
+            self.with(|_, stage| Game::begin(stage, module, None, None))?
+                .map_err(GameError::Broken)?,
+        );
         Ok(())
     }
 
@@ -122,31 +137,52 @@ impl Replay {
     }
 
     fn take_news(&mut self) -> impl Iterator<Item = Notice> {
-        self.notes.drain(..).filter_map(|it| if let Note::News(news, cursor) = it { Some(Notice { news, cursor }) } else { None })
+        self.notes.drain(..).filter_map(|it| {
+            if let Note::News(news, cursor) = it { Some(Notice { news, cursor }) } else { None }
+        })
     }
 
     /// The state as far as it has got.
     pub fn view(&mut self) -> View {
         let Some(game) = &self.game else { return View::default() };
         let replica = game.replica(self.topic.as_ref()).or(game.replicas.first()).cloned();
-        let module = replica.as_ref().and_then(|it| Some(self.library.get(it.module()).ok()?.module().clone()));
-        View { replica, module, position: game.clock.position, time: self.time.max(Duration::from_millis(game.time_ms)) }
+        let module = replica
+            .as_ref()
+            .and_then(|it| Some(self.library.get(it.module()).ok()?.module().clone()));
+        View {
+            replica,
+            module,
+            position: game.clock.position,
+            time: self.time.max(Duration::from_millis(game.time_ms)),
+        }
     }
 }
 
 /// Plays a script on a module. Each step has the allowances of an idle world. It fails if the start or a migration does.
-pub fn run_script(load: Load, module: &[u8], topic: Option<Topic>, steps: &[Step]) -> Result<Played, GameError> {
+pub fn run_script(
+    load: Load,
+    module: &[u8],
+    topic: Option<Topic>,
+    steps: &[Step],
+) -> Result<Played, GameError> {
     let owner = Identity::from_secret([7; 32]);
     let mut replay = Replay::new(load, &World::new(owner.id()), topic, Box::new(|_| None));
     let id = replay.library.add(module);
-    let topics = replay.with(|_, stage| Ok(stage.library.get(id)?.module().manifest().topics.clone()))?;
+    let topics =
+        replay.with(|_, stage| Ok(stage.library.get(id)?.module().manifest().topics.clone()))?;
     match &replay.topic {
         None => replay.topic = topics.first().and_then(|it| it.parse().ok()),
         Some(it) if topics.contains(&it.to_string()) => {}
-        Some(it) => return Err(GameError::BadRequest(format!("{:?} is not among this game's `topics`", it.to_string()))),
+        Some(it) => {
+            return Err(GameError::BadRequest(format!(
+                "{:?} is not among this game's `topics`",
+                it.to_string()
+            )));
+        }
     }
     replay.begin(Some(id))?;
-    let (mut run, mut digest) = (Run { replay, owner, openings: Vec::new() }, blake3::Hasher::new());
+    let (mut run, mut digest) =
+        (Run { replay, owner, openings: Vec::new() }, blake3::Hasher::new());
     let (mut outcomes, mut news) = (Vec::new(), Vec::new());
     for step in [None].into_iter().chain(steps.iter().map(Some)) {
         step.map_or(Ok(()), |it| run.take(it))?;
@@ -170,7 +206,11 @@ struct Run {
 }
 
 impl Run {
-    fn deliver(&mut self, time: Duration, delivery: impl FnOnce(Position, Option<Topic>) -> Delivery) -> Result<(), GameError> {
+    fn deliver(
+        &mut self,
+        time: Duration,
+        delivery: impl FnOnce(Position, Option<Topic>) -> Delivery,
+    ) -> Result<(), GameError> {
         let game = self.replay.game.as_mut().expect("it has begun");
         game.replicas.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).head.pools.fill());
         let position = game.clock.position + 1;
@@ -178,15 +218,23 @@ impl Run {
         self.replay.step(&Item { delivery, time, place: position.into() })
     }
 
-    fn publish(&mut self, time: Duration, broadcaster: PeerId, payload: Bytes) -> Result<(), GameError> {
+    fn publish(
+        &mut self,
+        time: Duration,
+        broadcaster: PeerId,
+        payload: Bytes,
+    ) -> Result<(), GameError> {
         let id = EventId { timestamp: Timestamp(0), broadcaster, sequence: 0 };
-        self.deliver(time, |position, topic| Delivery::Event(Event { position, id, topic, payload }))
+        self.deliver(time, |position, topic| {
+            Delivery::Event(Event { position, id, topic, payload })
+        })
     }
 
     /// Lets time pass. Each key is revealed as soon as its showdown takes no more commitments.
     fn wait(&mut self, until: Duration) -> Result<(), GameError> {
         self.openings.sort_by_key(|it| it.0);
-        for (time, player, key) in Vec::from_iter(self.openings.extract_if(.., |it| it.0 <= until)) {
+        for (time, player, key) in Vec::from_iter(self.openings.extract_if(.., |it| it.0 <= until))
+        {
             self.publish(time, player, key)?;
         }
         self.deliver(until, |_, _| Delivery::Time(until))
@@ -198,13 +246,19 @@ impl Run {
             Step::Play(player, json) => self.publish(now, *player, json.clone()),
             Step::Join(peer) | Step::Leave(peer) => {
                 let (peer, joined) = (*peer, matches!(step, Step::Join(_)));
-                self.deliver(now, |position, _| Delivery::Presence(Presence { position, timestamp, peer, joined }))
+                self.deliver(now, |position, _| {
+                    Delivery::Presence(Presence { position, timestamp, peer, joined })
+                })
             }
             Step::Commit(player, name, value) => {
-                let record = |run: &mut Self| run.replay.view().replica.expect("it has begun").record.clone();
+                let record = |run: &mut Self| {
+                    run.replay.view().replica.expect("it has begun").record.clone()
+                };
                 let bids = record(self).showdown_named(name, now)?;
                 bids.terms.check(Some(value)).map_err(GameError::bad_request)?;
-                let commitment = bids.tally(&record(self), *player).commitment(*player, &player.0, [0; 16], value);
+                let commitment = bids
+                    .tally(&record(self), *player)
+                    .commitment(*player, &player.0, [0; 16], value);
                 self.publish(now, *player, commitment)?;
                 let key = bids.tally(&record(self), *player).opening(*player, &player.0);
                 self.openings.extend(key.map(|it| (bids.terms.commit_by, *player, it)));
@@ -216,7 +270,9 @@ impl Run {
                 let terms = Terms { serial, module: self.replay.library.add(module).0, base: None };
                 self.publish(now, self.owner.id(), terms.sign(&self.replay.world, &self.owner))?;
                 let refusal = self.replay.notes.iter().find_map(|it| match it {
-                    Note::Activated(_, Outcome::Illegal(why)) => Some(GameError::Broken(why.clone())),
+                    Note::Activated(_, Outcome::Illegal(why)) => {
+                        Some(GameError::Broken(why.clone()))
+                    }
                     _ => None,
                 });
                 refusal.map_or(Ok(()), Err)

@@ -51,7 +51,8 @@ impl Audit {
     }
 
     fn forget_one(&mut self) {
-        self.bytes -= self.stretches.pop_front().iter().flat_map(|it| &it.1).map(size).sum::<usize>();
+        self.bytes -=
+            self.stretches.pop_front().iter().flat_map(|it| &it.1).map(size).sum::<usize>();
     }
 
     /// The game must have taken all that the client has.
@@ -61,13 +62,21 @@ impl Audit {
         while self.stretches.get(1).is_some_and(|it| it.0.clock.position <= position) {
             self.forget_one();
         }
-        let sealed = Game::decode(&bytes).and_then(|it| Some((it.clock.time_ms, it.replicas.first()?.hash())));
-        let (time_ms, rival) = (sealed.map(|it| it.0), Rival::Replica(sealed.unwrap_or_default().1));
-        let (mut copy, events) = self.stretches.front().filter(|it| it.0.clock.position <= position)?.clone();
+        let sealed = Game::decode(&bytes)
+            .and_then(|it| Some((it.clock.time_ms, it.replicas.first()?.hash())));
+        let (time_ms, rival) =
+            (sealed.map(|it| it.0), Rival::Replica(sealed.unwrap_or_default().1));
+        let (mut copy, events) =
+            self.stretches.front().filter(|it| it.0.clock.position <= position)?.clone();
         for item in events.iter().filter(|it| it.place.position <= position) {
             while matches!(copy.step(stage, item).ok()?, Progress::Fired) {}
         }
         while copy.fire(stage, time_ms.unwrap_or_default()).ok()? {}
-        (Rival::Replica(copy.replicas.first()?.hash()) != rival).then_some(Dispute { position, time_ms, rival, is_sealed: true })
+        (Rival::Replica(copy.replicas.first()?.hash()) != rival).then_some(Dispute {
+            position,
+            time_ms,
+            rival,
+            is_sealed: true,
+        })
     }
 }

@@ -61,8 +61,11 @@ impl Memory {
     pub fn on_output(&mut self, now: Time, output: &Output) {
         match *output {
             Output::Accepted(ticket, _) => drop(self.calls.remove(&ticket)),
-            Output::Refused(ticket, _) | Output::Unknown(ticket) if self.calls.contains_key(&ticket) => {
-                self.failed = std::mem::take(&mut self.calls).into_values().chain(self.failed).min();
+            Output::Refused(ticket, _) | Output::Unknown(ticket)
+                if self.calls.contains_key(&ticket) =>
+            {
+                self.failed =
+                    std::mem::take(&mut self.calls).into_values().chain(self.failed).min();
                 self.send_at = now + RETRY;
             }
             Output::Ended(ended) => self.ended = Some(ended),
@@ -79,12 +82,14 @@ impl Visitor<'_> {
     /// Compares the game with the newest sealed snapshot that it has passed.
     fn compare(&mut self, game: &Game) -> Option<Dispute> {
         let memory = &mut *self.memory;
-        let is_new = |it: &&Offer| memory.compared < it.position && it.position <= game.clock.position;
+        let is_new =
+            |it: &&Offer| memory.compared < it.position && it.position <= game.clock.position;
         let sealed = *self.client.sealed_snapshots().iter().rfind(is_new)?;
         let position = sealed.position;
         memory.compared = position;
         while memory.own.pop_front_if(|it| it.0.position < position).is_some() {}
-        let own = memory.own.pop_front_if(|it| it.0.position == position).map(|it| (it.0, it.1.encode()));
+        let own =
+            memory.own.pop_front_if(|it| it.0.position == position).map(|it| (it.0, it.1.encode()));
         if own.as_ref().is_some_and(|it| offer_of(position, &it.1) == Some(sealed)) {
             memory.agreed = own;
             return None;
@@ -105,13 +110,18 @@ impl Link for Visitor<'_> {
         let start = match start {
             Start::After(place) => client::Start::After(place),
             Start::Before(position) | Start::Agreed(position) => {
-                let (place, bytes) = memory.agreed.clone().filter(|it| it.0.position < position).unzip();
+                let (place, bytes) =
+                    memory.agreed.clone().filter(|it| it.0.position < position).unzip();
                 memory.queue.push_back(Input::Origin(place.unwrap_or_default(), bytes));
                 client::Start::After(place.unwrap_or_default())
             }
             Start::Newest | Start::AtLeast(_) => {
                 (memory.has_origin, memory.agreed, memory.dispute) = (false, None, None);
-                client::Start::Snapshot(if let Start::AtLeast(position) = start { position } else { Position(0) })
+                client::Start::Snapshot(if let Start::AtLeast(position) = start {
+                    position
+                } else {
+                    Position(0)
+                })
             }
         };
         self.client.restart(self.now, start);
@@ -134,7 +144,11 @@ impl Link for Visitor<'_> {
                 memory.agreed = Some((place, bytes.clone()));
                 Input::Origin(place, Some(bytes))
             }
-            Reading::Item(item) if had_origin || matches!(item.delivery, client::Delivery::Gap(_)) => Input::Item(item),
+            Reading::Item(item)
+                if had_origin || matches!(item.delivery, client::Delivery::Gap(_)) =>
+            {
+                Input::Item(item)
+            }
             Reading::Item(item) => {
                 memory.queue.push_back(Input::Item(item));
                 Input::Origin(Bookmark::default(), None)
@@ -181,7 +195,8 @@ impl Link for Visitor<'_> {
             (None, None) => (memory.own, memory.compared) = (VecDeque::new(), game.clock.position),
             (None, Some(item)) if snapshot.is_some() => {
                 if memory.own.len() >= SNAPSHOTS_KEPT {
-                    memory.compared = memory.own.pop_front().map_or(memory.compared, |it| it.0.position);
+                    memory.compared =
+                        memory.own.pop_front().map_or(memory.compared, |it| it.0.position);
                 }
                 memory.own.push_back((item.place, game.clone()));
             }

@@ -156,7 +156,12 @@ impl Engine {
         })
     }
 
-    fn try_to_work(&mut self, link: &mut dyn Link, has_room: bool, mut may_go_on: impl FnMut() -> bool) -> Result<bool, GameError> {
+    fn try_to_work(
+        &mut self,
+        link: &mut dyn Link,
+        has_room: bool,
+        mut may_go_on: impl FnMut() -> bool,
+    ) -> Result<bool, GameError> {
         self.note_wait(link)?;
         self.check_dispute(link);
         let mut is_idle = false;
@@ -183,10 +188,17 @@ impl Engine {
     }
 
     fn present_view(&mut self) -> Option<View> {
-        let (replica, Held::Game(game)) = (self.replica()?.clone(), &self.held) else { return None };
+        let (replica, Held::Game(game)) = (self.replica()?.clone(), &self.held) else {
+            return None;
+        };
         let module = self.library.get(replica.module()).ok()?.module().clone();
         let time = self.time.max(Duration::from_millis(game.time_ms));
-        Some(View { replica: Some(replica), module: Some(module), position: game.clock.position, time })
+        Some(View {
+            replica: Some(replica),
+            module: Some(module),
+            position: game.clock.position,
+            time,
+        })
     }
 
     /// Passes on what a step has said.
@@ -196,7 +208,12 @@ impl Engine {
         for note in notes.drain(..).filter(|_| !is_silent) {
             match note {
                 Note::News(news, cursor) => {
-                    if let News::Move { position, event, outcome: outcome @ Outcome::Illegal(_), .. } = &news
+                    if let News::Move {
+                        position,
+                        event,
+                        outcome: outcome @ Outcome::Illegal(_),
+                        ..
+                    } = &news
                         && event.broadcaster == self.desk.player.id
                     {
                         self.failure = Some((*position, outcome.clone()));
@@ -217,7 +234,8 @@ impl Engine {
 
     /// Gives the news of a step its view, if the screen may need one there.
     fn end_step(&mut self) {
-        let is_due = self.feed.needs_view() || (self.manner.is_stepwise && self.feed.has_unviewed_news());
+        let is_due =
+            self.feed.needs_view() || (self.manner.is_stepwise && self.feed.has_unviewed_news());
         if is_due && let Some(view) = self.present_view() {
             self.feed.show(view);
         }
@@ -225,7 +243,9 @@ impl Engine {
 
     /// Reports the player's moves that have had their turn.
     fn settle(&mut self, link: &mut dyn Link) -> Result<(), GameError> {
-        let Some(View { replica: Some(replica), module: Some(module), position, .. }) = self.present_view() else {
+        let Some(View { replica: Some(replica), module: Some(module), position, .. }) =
+            self.present_view()
+        else {
             return Ok(());
         };
         if !self.has_entered {
@@ -271,7 +291,9 @@ impl Engine {
             self.feed.show(view);
         }
         let wait = Some((why, words.clone()));
-        if std::mem::replace(&mut self.own_wait, wait.clone()) != wait || self.told_wait != Some(why) {
+        if std::mem::replace(&mut self.own_wait, wait.clone()) != wait
+            || self.told_wait != Some(why)
+        {
             self.feed.push(News::Waiting(why, words));
         }
         (self.sender, self.told_wait) = (None, Some(why));
@@ -284,7 +306,11 @@ impl Engine {
         if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {
             self.settle(link)?;
         }
-        if has_caught_up && self.sender.is_none() && self.replica().is_some() && self.pending_rescue().is_none() {
+        if has_caught_up
+            && self.sender.is_none()
+            && self.replica().is_some()
+            && self.pending_rescue().is_none()
+        {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
             self.feed.push(News::Ready);
@@ -324,11 +350,15 @@ impl Engine {
 
     fn publish_batch(&mut self, link: &dyn Link) {
         let mut tray = lock(&self.desk.tray);
-        let (wants_guesses, needs_guess) = (tray.wants_guesses, std::mem::take(&mut tray.needs_guess));
+        let (wants_guesses, needs_guess) =
+            (tray.wants_guesses, std::mem::take(&mut tray.needs_guess));
         drop(tray);
         let view = self.present_view();
         let place = |it: &View| (it.position, it.time, it.replica.as_ref().map(Arc::as_ptr));
-        if self.feed.parts.is_empty() && !needs_guess && view.iter().all(|it| place(it) == place(&self.view)) {
+        if self.feed.parts.is_empty()
+            && !needs_guess
+            && view.iter().all(|it| place(it) == place(&self.view))
+        {
             return;
         }
         if let Some(view) = &view {
@@ -341,10 +371,18 @@ impl Engine {
         let guess = (self.manner.predicts && wants_guesses).then(|| self.predict(link)).flatten();
         let mut tray = lock(&self.desk.tray);
         // A screen that has not looked for a while needs only the last of the batches that have no news.
-        let is_bare = |it: &mut Batch| !has_news && it.parts.len() <= parts.len() && !it.parts.iter().any(|it| matches!(it, Part::News(_)));
+        let is_bare = |it: &mut Batch| {
+            !has_news
+                && it.parts.len() <= parts.len()
+                && !it.parts.iter().any(|it| matches!(it, Part::News(_)))
+        };
         let stale = tray.batches.pop_back_if(is_bare);
         tray.batches.push_back(Batch { parts, guess });
-        let game = if let (Mode::Playing, Held::Game(game)) = (&self.mode, &self.held) { tray.game.replace(game.clone()) } else { None };
+        let game = if let (Mode::Playing, Held::Game(game)) = (&self.mode, &self.held) {
+            tray.game.replace(game.clone())
+        } else {
+            None
+        };
         drop((tray, stale, game));
     }
 

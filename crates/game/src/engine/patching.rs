@@ -57,7 +57,8 @@ impl Engine {
     }
 
     pub(super) fn conclude_patch(&mut self, serial: u64, outcome: Outcome) {
-        let is_it = |it: &mut Patching| it.signed.as_ref().is_some_and(|it| it.terms.serial == serial);
+        let is_it =
+            |it: &mut Patching| it.signed.as_ref().is_some_and(|it| it.terms.serial == serial);
         if let Some(patching) = self.patches.pop_front_if(is_it) {
             self.settle_patch(patching.order.id, outcome);
         }
@@ -68,9 +69,13 @@ impl Engine {
         match self.patches.front().map(|it| it.signed.as_ref().map(|it| it.terms)) {
             Some(Some(terms)) => {
                 // A snapshot may have taken the game past it, or another activation may have come first.
-                if let Some(head) = self.replica().map(|it| &it.head).filter(|it| it.activation >= terms.serial) {
-                    let other = || Outcome::Illegal("the world has gone on with another module".into());
-                    let outcome = if head.module == terms.module { Outcome::Taken } else { other() };
+                if let Some(head) =
+                    self.replica().map(|it| &it.head).filter(|it| it.activation >= terms.serial)
+                {
+                    let other =
+                        || Outcome::Illegal("the world has gone on with another module".into());
+                    let outcome =
+                        if head.module == terms.module { Outcome::Taken } else { other() };
                     self.conclude_patch(terms.serial, outcome);
                 }
             }
@@ -88,9 +93,12 @@ impl Engine {
     fn sign(&mut self, order: &Order) -> Result<Signed, String> {
         let module = self.library.add(&order.module);
         let (last, base) = self.base(order.rescue)?;
-        let terms = Terms { serial: order.date_ms.max(last.saturating_add(1)), module: module.0, base };
+        let terms =
+            Terms { serial: order.date_ms.max(last.saturating_add(1)), module: module.0, base };
         let words = |halt| match halt {
-            Halt::Needs(id) => format!("this game lacks the module {id}, so it cannot try the migration"),
+            Halt::Needs(id) => {
+                format!("this game lacks the module {id}, so it cannot try the migration")
+            }
             Halt::Stuck(words) => words,
         };
         let mut topics = topics_of(self.library.get(module).map_err(words)?.module().manifest())?;
@@ -98,35 +106,54 @@ impl Engine {
         // A batch stops at its first failure, so an activation is settled only once every topic has had it.
         topics.sort_by_key(|it| *it == self.topic);
         let payload = terms.sign(&self.desk.player.world, &order.owner);
-        let events = topics.into_iter().map(|topic| Post { topic, payload: payload.clone() }).collect();
+        let events =
+            topics.into_iter().map(|topic| Post { topic, payload: payload.clone() }).collect();
         Ok(Signed { terms, events, is_sent: false })
     }
 
     /// The last serial number, and where an activation must take effect if not at its own position.
     fn base(&self, rescue: bool) -> Result<(u64, Option<Base>), String> {
         let (stuck, clock) = match (&self.mode, &self.held) {
-            (Mode::Stuck(it), Held::Game(game)) if !matches!(it.cause, Cause::Differs(_)) => (it, game.clock),
+            (Mode::Stuck(it), Held::Game(game)) if !matches!(it.cause, Cause::Differs(_)) => {
+                (it, game.clock)
+            }
             (Mode::Stuck(stuck), _) => (stuck, self.origin),
             (_, Held::Game(game)) if !rescue => return Ok((game.activation(), None)),
             _ => return Err(NOT_STUCK.into()),
         };
-        let native = if let Held::Origin(Some(bytes)) = &self.held { Some(blake3::hash(bytes).into()) } else { None };
+        let native = if let Held::Origin(Some(bytes)) = &self.held {
+            Some(blake3::hash(bytes).into())
+        } else {
+            None
+        };
         // If the founding's module has failed to start, no game has given any outcome.
         let has_never_started = native.is_none() && self.desk.player.world.module().is_some();
         let replays = rescue || (stuck.cause == Cause::NoRules && has_never_started);
         if !replays && (stuck.cause != Cause::NoRules || stuck.has_moves) {
             return Err(if stuck.cause == Cause::NoRules { UNCOVERED } else { STUCK }.into());
         }
-        Ok((stuck.serial, Some(Base { position: clock.position, time_ms: clock.time_ms, native, replays })))
+        Ok((
+            stuck.serial,
+            Some(Base { position: clock.position, time_ms: clock.time_ms, native, replays }),
+        ))
     }
 
     /// Runs the start or the migration on a copy, for every topic.
     fn try_out(&mut self, terms: Terms, module: ModuleId) -> Result<Result<(), String>, Halt> {
         let (desk, mut notes) = (Arc::clone(&self.desk), Vec::new());
-        let stage = &mut Stage { world: &desk.player.world, topic: None, library: &mut self.library, notes: &mut notes };
+        let stage = &mut Stage {
+            world: &desk.player.world,
+            topic: None,
+            library: &mut self.library,
+            notes: &mut notes,
+        };
         match &self.held {
-            Held::Origin(native) => return Ok(Game::begin(stage, module, native.as_ref(), None)?.map(drop)),
-            _ if terms.base.is_some_and(|it| it.position.0 == 0) => return Ok(Game::begin(stage, module, None, None)?.map(drop)),
+            Held::Origin(native) => {
+                return Ok(Game::begin(stage, module, native.as_ref(), None)?.map(drop));
+            }
+            _ if terms.base.is_some_and(|it| it.position.0 == 0) => {
+                return Ok(Game::begin(stage, module, None, None)?.map(drop));
+            }
             Held::Game(game) => game.clone().activate(stage, terms)?,
         }
         let refusal = notes.into_iter().find_map(|it| match it {

@@ -90,9 +90,9 @@ impl Engine {
             None => return Ok(false),
             Some(Input::Origin(place, bytes)) => self.load(link, place, bytes)?,
             Some(Input::GivenUp) => self.go_back(link),
-            Some(Input::Item(Item { delivery: Delivery::Gap(Gap::Lost { through, .. }), .. })) => {
-                self.cross_gap(link, through)
-            }
+            Some(Input::Item(Item {
+                delivery: Delivery::Gap(Gap::Lost { through, .. }), ..
+            })) => self.cross_gap(link, through),
             Some(Input::Item(Item { delivery: Delivery::Gap(_), .. })) => {}
             Some(Input::Item(item)) => self.item = Some(item),
         }
@@ -107,14 +107,19 @@ impl Engine {
     }
 
     fn go_back(&mut self, link: &mut dyn Link) {
-        self.wait(Wait::Recovery, "the world has given up some moves, so this game is going back".into());
+        self.wait(
+            Wait::Recovery,
+            "the world has given up some moves, so this game is going back".into(),
+        );
         self.rescues.clear();
         self.restart(link, Start::Newest);
     }
 
     fn cross_gap(&mut self, link: &mut dyn Link, through: Position) {
         match self.mode {
-            Mode::Mending(dispute) => self.give_up(dispute, "It lacks the events to compute that again".into()),
+            Mode::Mending(dispute) => {
+                self.give_up(dispute, "It lacks the events to compute that again".into())
+            }
             Mode::Stuck(ref it) if matches!(it.cause, Cause::Differs(_)) => {}
             _ => self.fetch(link, through),
         }
@@ -125,12 +130,22 @@ impl Engine {
         self.restart(link, Start::AtLeast(at_least));
     }
 
-    fn load(&mut self, link: &mut dyn Link, place: Bookmark, bytes: Option<Bytes>) -> Result<(), GameError> {
+    fn load(
+        &mut self,
+        link: &mut dyn Link,
+        place: Bookmark,
+        bytes: Option<Bytes>,
+    ) -> Result<(), GameError> {
         let Mode::Loading(dispute) = self.mode else { unreachable!("an origin follows a restart") };
         let (held, clock) = match bytes {
             Some(bytes) if Game::has_made(&bytes) => {
                 let game = Game::decode(&bytes).filter(|it| it.clock.position == place.position);
-                let damaged = || GameError::Broken(format!("the snapshot of position {} is damaged", place.position));
+                let damaged = || {
+                    GameError::Broken(format!(
+                        "the snapshot of position {} is damaged",
+                        place.position
+                    ))
+                };
                 let game = game.ok_or_else(damaged)?;
                 let clock = game.clock;
                 (Held::Game(game), clock)
@@ -151,10 +166,13 @@ impl Engine {
 
     /// Makes a game where there is none yet.
     fn begin(&mut self, native: Option<Bytes>) -> Result<bool, Trouble> {
-        let rescue = self.rescues.iter().rfind(|it| it.base.position == self.place.position).copied();
+        let rescue =
+            self.rescues.iter().rfind(|it| it.base.position == self.place.position).copied();
         let world = &self.desk.player.world;
         let founding = world.module().filter(|_| native.is_none()).map(ModuleId);
-        let Some(module) = rescue.filter(|it| !it.has_failed).map(|it| it.terms.module()).or(founding) else {
+        let Some(module) =
+            rescue.filter(|it| !it.has_failed).map(|it| it.terms.module()).or(founding)
+        else {
             self.get_stuck(Cause::NoRules, NO_MODULE.into());
             return Ok(true);
         };
@@ -166,7 +184,8 @@ impl Engine {
                 self.held = Held::Game(game);
             }
             (Err(why), Some(rescue)) if !rescue.has_failed => self.refuse(rescue.terms.serial, why),
-            (Err(why), _) => self.get_stuck(Cause::NoRules, format!("{why}. The owner must activate mended rules")),
+            (Err(why), _) => self
+                .get_stuck(Cause::NoRules, format!("{why}. The owner must activate mended rules")),
         }
         Ok(true)
     }
@@ -176,7 +195,10 @@ impl Engine {
         if let (None, Ok(rules)) = (&self.topic, self.library.judge(module)?) {
             self.topic = rules.module().manifest().topics.first().and_then(|it| it.parse().ok());
             if self.topic.is_some() && !self.manner.predicts {
-                return Err(GameError::bad_request("this game has topics, so a client must name the one to play in").into());
+                return Err(GameError::bad_request(
+                    "this game has topics, so a client must name the one to play in",
+                )
+                .into());
             }
         }
         Ok(())
@@ -187,16 +209,24 @@ impl Engine {
         let Held::Game(game) = &self.held else { unreachable!("the caller has looked") };
         game.replicas.first().map(|it| it.module()).map(|it| self.choose_topic(it)).transpose()?;
         let Held::Game(game) = &self.held else { unreachable!("and that has not changed") };
-        let Some(own) = game.replica(self.topic.as_ref()).filter(|it| it.topic == self.topic) else {
-            let topic = self.topic.iter().map(|it| format!("{:?}", it.to_string())).collect::<String>();
-            return Err(GameError::BadRequest(format!("{topic} is not among this game's `topics`")).into());
+        let Some(own) = game.replica(self.topic.as_ref()).filter(|it| it.topic == self.topic)
+        else {
+            let topic =
+                self.topic.iter().map(|it| format!("{:?}", it.to_string())).collect::<String>();
+            return Err(GameError::BadRequest(format!(
+                "{topic} is not among this game's `topics`"
+            ))
+            .into());
         };
         self.library.get(own.module())?;
         let position = game.clock.position;
         // A game that was just begun has all its news in the notes.
         if self.notes.is_empty() && self.feed.would_skip(own.head.cursor)? {
             if self.is_past_gap || position == Position(0) {
-                return Err(GameError::NewsLost("this peer no longer has the events that follow the cursor").into());
+                return Err(GameError::NewsLost(
+                    "this peer no longer has the events that follow the cursor",
+                )
+                .into());
             }
             self.restart(link, Start::Before(position));
             return Ok(true);
@@ -218,7 +248,9 @@ impl Engine {
         if self.reach_goals(link)? {
             return Ok(true);
         }
-        let (Some(item), Held::Game(game)) = (&self.item, &mut self.held) else { return Ok(self.read(link)?) };
+        let (Some(item), Held::Game(game)) = (&self.item, &mut self.held) else {
+            return Ok(self.read(link)?);
+        };
         if millis(item.time) < game.time_ms {
             // A timer has fired in rounds that a recovery has given up.
             self.go_back(link);
@@ -236,7 +268,12 @@ impl Engine {
         Ok(true)
     }
 
-    fn conclude(&mut self, link: &mut dyn Link, item: &Item, is_snapshot_due: bool) -> Result<(), GameError> {
+    fn conclude(
+        &mut self,
+        link: &mut dyn Link,
+        item: &Item,
+        is_snapshot_due: bool,
+    ) -> Result<(), GameError> {
         self.time = item.time;
         let author = match &item.delivery {
             Delivery::Event(event) => {

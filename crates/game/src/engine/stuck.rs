@@ -65,7 +65,10 @@ impl Engine {
     /// The first that the game has yet to take.
     pub(super) fn pending_rescue(&self) -> Option<Rescue> {
         let Held::Game(game) = &self.held else { return None };
-        self.rescues.iter().find(|it| !it.has_failed && it.terms.serial > game.activation()).copied()
+        self.rescues
+            .iter()
+            .find(|it| !it.has_failed && it.terms.serial > game.activation())
+            .copied()
     }
 
     pub(super) fn get_stuck(&mut self, cause: Cause, words: String) {
@@ -78,7 +81,13 @@ impl Engine {
         let taken = if let Held::Game(game) = &self.held { game.activation() } else { 0 };
         let serial = self.rescues.iter().map(|it| it.terms.serial).fold(taken, u64::max);
         let before = std::mem::replace(&mut self.mode, Mode::Opening).into();
-        self.mode = Mode::Stuck(Stuck { cause, before, seen: self.place.position, serial, has_moves: false });
+        self.mode = Mode::Stuck(Stuck {
+            cause,
+            before,
+            seen: self.place.position,
+            serial,
+            has_moves: false,
+        });
     }
 
     /// Reads one item ahead, unless the module has come.
@@ -97,7 +106,8 @@ impl Engine {
         stuck.seen = stuck.seen.max(item.place.position);
         let Delivery::Event(event) = item.delivery else { return Ok(true) };
         stuck.has_moves |= is_move(&event.payload);
-        if let Some(terms) = Terms::in_event(&self.desk.player.world, &event.payload, stuck.serial) {
+        if let Some(terms) = Terms::in_event(&self.desk.player.world, &event.payload, stuck.serial)
+        {
             stuck.serial = terms.serial;
             if terms.base.is_some() {
                 self.begin_rescue(link, terms, event.position);
@@ -109,11 +119,19 @@ impl Engine {
     /// Goes back for an activation that has a base.
     pub(super) fn begin_rescue(&mut self, link: &mut dyn Link, terms: Terms, position: Position) {
         let base = terms.base.expect("the caller has looked");
-        let native = if let Held::Origin(Some(bytes)) = &self.held { Some(blake3::hash(bytes).into()) } else { None };
-        let is_here = matches!(self.held, Held::Origin(_)) && (self.place.position, native) == (base.position, base.native);
+        let native = if let Held::Origin(Some(bytes)) = &self.held {
+            Some(blake3::hash(bytes).into())
+        } else {
+            None
+        };
+        let is_here = matches!(self.held, Held::Origin(_))
+            && (self.place.position, native) == (base.position, base.native);
         if base.native.is_some() && !is_here && matches!(self.held, Held::Origin(_)) {
             // Whoever has that snapshot takes one of the module's, at the activation.
-            return self.fetch(link, if self.place.position < base.position { base.position } else { position });
+            return self.fetch(
+                link,
+                if self.place.position < base.position { base.position } else { position },
+            );
         }
         let has_moves = matches!(&self.mode, Mode::Stuck(it) if it.has_moves);
         self.rescues.retain(|it| it.base.position < base.position);
@@ -121,7 +139,10 @@ impl Engine {
         if is_here && has_moves && !base.replays {
             return self.refuse(terms.serial, UNCOVERED.into());
         }
-        self.wait(Wait::Rules, format!("the owner has activated rules from position {} on", base.position));
+        self.wait(
+            Wait::Rules,
+            format!("the owner has activated rules from position {} on", base.position),
+        );
         self.restart(link, Start::Before(base.position + 1));
     }
 
@@ -172,14 +193,18 @@ impl Engine {
             _ => return,
         };
         let Held::Game(game) = &self.held else { return };
-        let rescued_at = self.rescues.iter().map(|it| it.position).fold(game.clock.rescued_at, Position::max);
+        let rescued_at =
+            self.rescues.iter().map(|it| it.position).fold(game.clock.rescued_at, Position::max);
         let dispute = link.dispute(stage!(self), game).filter(|it| it.position >= rescued_at);
         self.notes.clear();
         match dispute {
             _ if dispute == known => {}
             None => self.restart(link, Start::Newest),
             Some(dispute) => {
-                self.wait(Wait::Desync, format!("{}, so it is computing that again", differs(dispute)));
+                self.wait(
+                    Wait::Desync,
+                    format!("{}, so it is computing that again", differs(dispute)),
+                );
                 self.restart(link, Start::Agreed(dispute.position));
                 self.mode = Mode::Loading(Some(dispute));
             }

@@ -70,7 +70,9 @@ pub(crate) fn read(snapshot: &Bytes, blank: Vec<Replica>) -> Result<(Clock, Vec<
     let heirs = sections.into_iter().zip(blank).map(|((topic, section), replica)| match topic {
         None => fill(replica, &section),
         Some(_) => {
-            let (_, rest) = postcard::take_from_bytes::<(Position, BTreeMap<TimerId, Position>)>(&section).ok()?;
+            let (_, rest) =
+                postcard::take_from_bytes::<(Position, BTreeMap<TimerId, Position>)>(&section)
+                    .ok()?;
             fill(replica, rest)
         }
     });
@@ -83,7 +85,10 @@ fn fill(mut replica: Replica, bytes: &[u8]) -> Option<Heir> {
     (head.version, head.position) = (more.version, old.position);
     (head.time_ms, head.timers_set) = (old.time_ms, old.timers_set);
     for (id, (json, showdown)) in old.timers {
-        record.put_timer(id, &Timer { json, sponsor: None, delays: 0, ends_showdown: showdown.is_some() });
+        record.put_timer(
+            id,
+            &Timer { json, sponsor: None, delays: 0, ends_showdown: showdown.is_some() },
+        );
     }
     let mut runs = more.runs.into_iter();
     for (id, latest) in old.players {
@@ -97,8 +102,11 @@ fn fill(mut replica: Replica, bytes: &[u8]) -> Option<Heir> {
     old.accounts.iter().for_each(|(player, name)| record.put_name(*player, Some(name)));
     more.standings.into_iter().for_each(|(player, it)| record.put_standing(player, it));
     for (id, (tally, bidders)) in more.bids {
-        let accounts = BTreeMap::from_iter(bidders.into_iter().map(|(account, key)| (key, account)));
-        record.open_showdown(id.1, tally, |it| accounts.get(&it).cloned().unwrap_or_else(|| it.to_string()));
+        let accounts =
+            BTreeMap::from_iter(bidders.into_iter().map(|(account, key)| (key, account)));
+        record.open_showdown(id.1, tally, |it| {
+            accounts.get(&it).cloned().unwrap_or_else(|| it.to_string())
+        });
     }
     match str::from_utf8(state).ok().and_then(|it| State::from_json(it).ok()) {
         Some(state) => Some((Replica { state, ..replica }, None)),

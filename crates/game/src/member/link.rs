@@ -11,8 +11,8 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use murmuration::{
-    Bookmark, Bytes, Cause, Coded, EventId, GivenUp, Node, Pending, Phase, Position, Post, Publication,
-    PublishError, Receipt, Snapshot, Stopped, Subscription, Topic,
+    Bookmark, Bytes, Cause, Coded, EventId, GivenUp, Node, Pending, Phase, Position, Post,
+    Publication, PublishError, Receipt, Snapshot, Stopped, Subscription, Topic,
 };
 use murmuration_client::Item;
 use murmuration_module::ModuleId;
@@ -144,13 +144,18 @@ impl Member {
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
         self.source = Source::Stream(stream.into());
-        self.goal.iter_mut().filter(|it| it.0 < u64::MAX).for_each(|it| *it = self.node.place().position);
+        self.goal
+            .iter_mut()
+            .filter(|it| it.0 < u64::MAX)
+            .for_each(|it| *it = self.node.place().position);
     }
 
     /// Takes the peer's word that what was read does not stand, or that it has stopped.
     fn on_stopped(&mut self, stopped: Stopped) -> Result<Option<Input>, GameError> {
         match stopped {
-            Stopped::GivenUp(GivenUp { needs_repair: true, .. }) if self.repairs && self.node.status().phase != Phase::Stopped => {
+            Stopped::GivenUp(GivenUp { needs_repair: true, .. })
+                if self.repairs && self.node.status().phase != Phase::Stopped =>
+            {
                 self.shared.is_repairing.send_replace(true);
                 let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing);
                 let repair = repair::repair(self.node.clone(), self.shared.restarts.clone());
@@ -158,9 +163,9 @@ impl Member {
                 (self.states, self.goal) = (stream::pending().boxed(), Ok(Position(u64::MAX)));
                 (self.module, self.keeping, self.trouble) = (None, None, None);
             }
-            Stopped::GivenUp(GivenUp { needs_repair: false, .. }) | Stopped::UnknownHistory(_) | Stopped::ChecksumNeeded(_) => {
-                self.source = Source::GivenUp
-            }
+            Stopped::GivenUp(GivenUp { needs_repair: false, .. })
+            | Stopped::UnknownHistory(_)
+            | Stopped::ChecksumNeeded(_) => self.source = Source::GivenUp,
             stopped => return Err(stopped.into()),
         }
         Ok(Some(Input::GivenUp))
@@ -169,14 +174,28 @@ impl Member {
     /// The dispute that the peer knows of, or else one over a snapshot that the peer was never given.
     fn find_dispute(&self, game: &Game) -> Option<Dispute> {
         let status = self.node.status();
-        let has_passed = |position| self.snapshots.back().is_some_and(|oldest| (*oldest..=game.clock.position).contains(&position));
+        let has_passed = |position| {
+            self.snapshots
+                .back()
+                .is_some_and(|oldest| (*oldest..=game.clock.position).contains(&position))
+        };
         // The positions of snapshots follow from the state, so a game that had none due there has drifted.
         let unseen = status.sealed_snapshot.filter(|sealed| {
             (has_passed(sealed.position) && !self.snapshots.contains(&sealed.position))
-                || self.saver.unsaved.iter().any(|it| it.position == sealed.position && it != sealed)
+                || self
+                    .saver
+                    .unsaved
+                    .iter()
+                    .any(|it| it.position == sealed.position && it != sealed)
         });
-        let (rival, is_sealed) = status.desync.map(|it| (it.sealed, it.is_settled)).or(unseen.zip(Some(true)))?;
-        Some(Dispute { position: rival.position, time_ms: None, rival: Rival::Snapshot(rival), is_sealed })
+        let (rival, is_sealed) =
+            status.desync.map(|it| (it.sealed, it.is_settled)).or(unseen.zip(Some(true)))?;
+        Some(Dispute {
+            position: rival.position,
+            time_ms: None,
+            rival: Rival::Snapshot(rival),
+            is_sealed,
+        })
     }
 
     /// Shows the games any ban that takes an account from a key.
@@ -188,17 +207,23 @@ impl Member {
         }
         for replica in &game.replicas {
             for ban in bans.iter().filter(|it| replica.record.needs(it)) {
-                self.node.insist_on(replica.topic.clone(), wrap(Turn::ANY, &Body::Ban((*ban).into())));
+                self.node
+                    .insist_on(replica.topic.clone(), wrap(Turn::ANY, &Body::Ban((*ban).into())));
             }
         }
     }
 
     fn follow_showdowns(&mut self, game: &Game, Replica { record, topic, .. }: &Replica) {
-        let ids = BTreeSet::from_iter(lock(&self.shared.desk.player.outbox).commitments.keys().copied());
+        let ids =
+            BTreeSet::from_iter(lock(&self.shared.desk.player.outbox).commitments.keys().copied());
         for bids in ids.difference(&self.followed).flat_map(|it| record.showdowns(it)) {
             // One whose commitment has had its turn would have to read old events, and the game can reveal that.
             if bids.awaits(record, self.node.id(), &self.shared.desk.player.account) {
-                drop(self.node.commit_reveal_in((topic.clone(), game.clock.position), &bids.whole_terms(record), None));
+                drop(self.node.commit_reveal_in(
+                    (topic.clone(), game.clock.position),
+                    &bids.whole_terms(record),
+                    None,
+                ));
             }
         }
         self.followed = ids;
@@ -220,7 +245,8 @@ impl Link for Member {
         // A snapshot of the state that is being left must not be stored after the search has begun.
         let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing);
         let search = search(self.node.clone(), start, self.has_played);
-        self.source = Source::Searching(stored.then(|_| OptionFuture::from(pause)).then(|_| search).boxed());
+        self.source =
+            Source::Searching(stored.then(|_| OptionFuture::from(pause)).then(|_| search).boxed());
         self.keeping = None;
     }
 
@@ -228,10 +254,14 @@ impl Link for Member {
         let waker = self.waker.clone();
         let cx = &mut Context::from_waker(&waker);
         let polled = match &mut self.source {
-            _ if self.trouble.is_some() => Poll::Ready(Err(self.trouble.take().expect("it was just seen"))),
+            _ if self.trouble.is_some() => {
+                Poll::Ready(Err(self.trouble.take().expect("it was just seen")))
+            }
             Source::Stream(stream) => {
                 let delivery = pin!(Subscription::next(stream)).poll(cx);
-                delivery.map_ok(|delivery| Input::Item(Item { delivery, time: stream.time(), place: stream.bookmark() }))
+                delivery.map_ok(|delivery| {
+                    Input::Item(Item { delivery, time: stream.time(), place: stream.bookmark() })
+                })
             }
             Source::Searching(search) => search.poll_unpin(cx).map_ok(|found| {
                 let place = found.as_ref().map(Snapshot::bookmark).unwrap_or_default();
@@ -241,8 +271,10 @@ impl Link for Member {
                 let Poll::Ready(repaired) = repair.poll_unpin(cx) else { return Ok(None) };
                 self.source = Source::GivenUp;
                 self.node = repaired?;
-                (self.states, *lock(&self.shared.node)) = (states_of(&self.node), self.node.clone());
-                self.source = Source::Searching(search(self.node.clone(), Start::Newest, true).boxed());
+                (self.states, *lock(&self.shared.node)) =
+                    (states_of(&self.node), self.node.clone());
+                self.source =
+                    Source::Searching(search(self.node.clone(), Start::Newest, true).boxed());
                 self.shared.news.notify();
                 return self.read();
             }
@@ -262,11 +294,15 @@ impl Link for Member {
     }
 
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError> {
-        while let Poll::Ready(Some((phase, _))) = self.states.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
+        while let Poll::Ready(Some((phase, _))) =
+            self.states.poll_next_unpin(&mut Context::from_waker(&self.waker))
+        {
             self.goal = match phase {
                 Phase::Live => Ok(self.node.place().position),
                 Phase::Holding => Err((Wait::Holding, self.node.status().reason)),
-                Phase::Joining | Phase::CatchingUp => Err((Wait::Joining, self.node.status().reason)),
+                Phase::Joining | Phase::CatchingUp => {
+                    Err((Wait::Joining, self.node.status().reason))
+                }
                 Phase::Diverged => {
                     let stands = self.node.status().stands_through.ok_or(Stopped::Diverged)?;
                     self.trouble = Some(GivenUp { stands, needs_repair: true }.into());
@@ -285,7 +321,9 @@ impl Link for Member {
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError> {
         self.module.take_if(|it| it.0 != id);
         let (_, fetch) = self.module.get_or_insert_with(|| (id, self.node.fetch_module(id.0)));
-        let Poll::Ready(file) = fetch.poll_unpin(&mut Context::from_waker(&self.waker)) else { return Ok(None) };
+        let Poll::Ready(file) = fetch.poll_unpin(&mut Context::from_waker(&self.waker)) else {
+            return Ok(None);
+        };
         self.module = None;
         Ok(Some(file?))
     }
@@ -296,7 +334,8 @@ impl Link for Member {
             match call.poll_unpin(cx) {
                 Poll::Ready(Ok(_)) => drop(self.calls.pop_front()),
                 Poll::Ready(Err(error)) => {
-                    self.pause = Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
+                    self.pause =
+                        Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
                     self.waker.wake_by_ref();
                     return Err(self.calls.drain(..).map(|it| it.0).fold(u64::MAX, u64::min));
                 }
@@ -309,7 +348,9 @@ impl Link for Member {
 
     /// It needs no idempotency keys, since the replicas ignore a move that comes twice or too early.
     fn publish(&mut self, events: Vec<(u64, Post)>) {
-        let publication = |(number, Post { topic, payload })| (number, Publication { topic, payload, ..Publication::default() });
+        let publication = |(number, Post { topic, payload })| {
+            (number, Publication { topic, payload, ..Publication::default() })
+        };
         let (numbers, events): (Vec<u64>, Vec<_>) = events.into_iter().map(publication).unzip();
         if !numbers.is_empty() {
             self.calls.extend(numbers.into_iter().zip(self.node.publish_batch(events, Vec::new())));
@@ -341,18 +382,28 @@ impl Link for Member {
     fn settle(&mut self, dispute: Dispute, place: Bookmark, game: &Game) -> Result<(), String> {
         let (bytes, folder) = (game.encode(), self.node.options().data_dir.join("desync"));
         if offer_of(place.position, &bytes).map(Rival::Snapshot) == Some(dispute.rival) {
-            return match futures_executor::block_on(self.node.correct_snapshot(self.origin, place, bytes)) {
-                Err(error) if self.node.status().desync.is_some() => Err(format!("It now agrees, but {error}")),
+            return match futures_executor::block_on(self.node.correct_snapshot(
+                self.origin,
+                place,
+                bytes,
+            )) {
+                Err(error) if self.node.status().desync.is_some() => {
+                    Err(format!("It now agrees, but {error}"))
+                }
                 _ => Ok(()),
             };
         }
-        keep(&folder, place.position, "own", &bytes).map_err(|it| format!("It differs again, and cannot be kept: {it}"))?;
-        self.keeping = dispute.is_sealed.then(|| keep_sealed(self.node.clone(), folder.clone(), game.clone()).boxed());
+        keep(&folder, place.position, "own", &bytes)
+            .map_err(|it| format!("It differs again, and cannot be kept: {it}"))?;
+        self.keeping = dispute
+            .is_sealed
+            .then(|| keep_sealed(self.node.clone(), folder.clone(), game.clone()).boxed());
         Err(format!("Computed again it still differs, and is kept in {}", folder.display()))
     }
 
     fn enter(&mut self, topic: Option<&Topic>, is_default: bool) -> Result<(), GameError> {
-        let (folder, mut outbox) = (&self.node.options().data_dir, lock(&self.shared.desk.player.outbox));
+        let (folder, mut outbox) =
+            (&self.node.options().data_dir, lock(&self.shared.desk.player.outbox));
         self.topic = topic.cloned();
         outbox.enter(&self.node.world_name(), folder)?;
         let other_name = topic.filter(|_| self.shared.topic.is_none());
@@ -362,7 +413,12 @@ impl Link for Member {
     fn tend(&mut self, ready: Option<(&Game, &Replica)>, news: &mut Vec<News>) -> bool {
         let (waker, desk) = (self.waker.clone(), self.shared.desk.clone());
         let cx = &mut Context::from_waker(&waker);
-        self.saver.poll(cx, &self.node, |it| it.is_handled(&lock(&desk.tray), self.topic.as_ref()), news);
+        self.saver.poll(
+            cx,
+            &self.node,
+            |it| it.is_handled(&lock(&desk.tray), self.topic.as_ref()),
+            news,
+        );
         if let Some(Poll::Ready(said)) = self.keeping.as_mut().map(|it| it.poll_unpin(cx)) {
             self.keeping = None;
             news.extend(said);

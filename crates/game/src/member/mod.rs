@@ -83,17 +83,25 @@ impl Shared {
                 return Err(Stopped::Shutdown.into());
             } else if lock(&self.has_played).is_some() {
                 return Ok(());
-            } else if let std::task::Poll::Ready(result) = found.poll_unpin(&mut Context::from_waker(&waker)) {
+            } else if let std::task::Poll::Ready(result) =
+                found.poll_unpin(&mut Context::from_waker(&waker))
+            {
                 return Ok(result?);
             }
             self.work.wait(seen, Duration::from_secs(3600));
         }
     }
 
-    fn run(self: &Arc<Self>, opening: &Opening, is_stepwise: bool, orders: &mpsc::Receiver<Order>) -> Result<(), GameError> {
+    fn run(
+        self: &Arc<Self>,
+        opening: &Opening,
+        is_stepwise: bool,
+        orders: &mpsc::Receiver<Order>,
+    ) -> Result<(), GameError> {
         self.lie_dormant()?;
         let mut link = Member::new(self.clone(), self.open_outbox()?, !opening.is_daemon);
-        let manner = Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
+        let manner =
+            Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);
         while !self.is_closed() && lock(&self.desk.tray).ended.is_none() {
             let seen = self.work.count();
@@ -119,7 +127,6 @@ impl Shared {
 
 /// Ends once the world is known to have a module. Until then it leaves the world's snapshots to whatever else takes them.
 async fn until_module(node: &Node) -> Result<(), Stopped> {
-
     if node.world().module().is_some() || murmuration::has_modules(&node.options().data_dir) {
         return Ok(());
     }
@@ -128,7 +135,11 @@ async fn until_module(node: &Node) -> Result<(), Stopped> {
         let mut stream = node.subscribe(after);
         let through = loop {
             match stream.next().await {
-                Ok(Delivery::Event(it)) if Terms::in_event(node.world(), &it.payload, 0).is_some() => return Ok(()),
+                Ok(Delivery::Event(it))
+                    if Terms::in_event(node.world(), &it.payload, 0).is_some() =>
+                {
+                    return Ok(());
+                }
                 Ok(Delivery::Gap(Gap::Lost { through, .. })) => break through,
                 Ok(_) => {}
                 Err(Stopped::GivenUp(it)) if !it.needs_repair => break Position(0),

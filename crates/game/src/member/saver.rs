@@ -43,13 +43,20 @@ pub(super) fn offer_of(position: Position, bytes: &Bytes) -> Option<Offer> {
 }
 
 /// Does long work on a thread of its own.
-fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = std::io::Result<T>> {
+fn apart<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = std::io::Result<T>> {
     let (reply, answer) = oneshot::channel();
-    let spawned = std::thread::Builder::new().name("murmuration-snapshot".into()).spawn(|| reply.send(work()).is_ok());
+    let spawned = std::thread::Builder::new()
+        .name("murmuration-snapshot".into())
+        .spawn(|| reply.send(work()).is_ok());
     async { spawned.and(answer.await.map_err(std::io::Error::other)) }
 }
 
-async fn store(node: Node, Due { place, game, corrects, .. }: Due) -> Result<(), (SnapshotError, Option<Offer>)> {
+async fn store(
+    node: Node,
+    Due { place, game, corrects, .. }: Due,
+) -> Result<(), (SnapshotError, Option<Offer>)> {
     let bytes = apart(move || game.encode()).await.map_err(|it| (it.into(), None))?;
     let stored = match corrects {
         Some(agreed) => node.correct_snapshot(agreed, place, bytes.clone()),
@@ -67,20 +74,34 @@ impl Saver {
     }
 
     /// A failed write is only news, since the log keeps all that follows the last snapshot.
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, is_handled: impl Fn(&Due) -> bool, news: &mut Vec<News>) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        node: &Node,
+        is_handled: impl Fn(&Due) -> bool,
+        news: &mut Vec<News>,
+    ) {
         loop {
             match self.storing.as_mut().map(|it| it.poll_unpin(cx)) {
                 Some(Poll::Pending) => return,
-                Some(Poll::Ready(Err((error @ (SnapshotError::Disk(_) | SnapshotError::TooLarge), offer)))) => {
+                Some(Poll::Ready(Err((
+                    error @ (SnapshotError::Disk(_) | SnapshotError::TooLarge),
+                    offer,
+                )))) => {
                     news.push(News::Unsaved(error.to_string()));
                     self.unsaved.truncate(HASHES_KEPT - 1);
                     offer.into_iter().for_each(|it| self.unsaved.push_front(it));
                 }
                 // A desync, a recovery or a stop is reported in its own way.
-                Some(Poll::Ready(Err((error, _)))) => tracing::warn!(%error, "a snapshot is of no use"),
+                Some(Poll::Ready(Err((error, _)))) => {
+                    tracing::warn!(%error, "a snapshot is of no use")
+                }
                 _ => {}
             }
-            self.storing = self.queue.pop_front_if(|it| is_handled(it)).map(|it| store(node.clone(), it).boxed());
+            self.storing = self
+                .queue
+                .pop_front_if(|it| is_handled(it))
+                .map(|it| store(node.clone(), it).boxed());
             if self.storing.is_none() {
                 return;
             }
@@ -96,9 +117,15 @@ impl Due {
 }
 
 /// Writes a state that is in dispute to the `folder`, where nothing replaces it.
-pub(super) fn keep(folder: &Path, position: Position, whose: &str, bytes: &[u8]) -> Result<(), String> {
+pub(super) fn keep(
+    folder: &Path,
+    position: Position,
+    whose: &str,
+    bytes: &[u8],
+) -> Result<(), String> {
     std::fs::create_dir_all(folder).map_err(|it| format!("{}: {it}", folder.display()))?;
-    write_whole(&folder.join(format!("{position}.{whose}")), bytes, true).map_err(|it| it.to_string())
+    write_whole(&folder.join(format!("{position}.{whose}")), bytes, true)
+        .map_err(|it| it.to_string())
 }
 
 /// Keeps the world's state beside the game's `own`, and says how they differ.
@@ -112,12 +139,22 @@ pub(super) async fn keep_sealed(node: Node, folder: impl AsRef<Path>, own: Game)
     };
     let kept = keep(folder.as_ref(), sealed.position, "sealed", &sealed.bytes);
     let mut words = match kept {
-        Ok(()) => format!("this game's state at position {position} and the world's are both in {}", folder.as_ref().display()),
+        Ok(()) => format!(
+            "this game's state at position {position} and the world's are both in {}",
+            folder.as_ref().display()
+        ),
         Err(error) => format!("the world's state could not be kept: {error}"),
     };
     if let Some(other) = Game::decode(&sealed.bytes).filter(|_| sealed.position == position) {
-        let changed = own.replicas.iter().zip(&other.replicas).flat_map(|(own, other)| own.state.changed(&other.state));
-        words += &format!(". The first entries that differ are {}", serde_json::json!(Vec::from_iter(changed.take(8))));
+        let changed = own
+            .replicas
+            .iter()
+            .zip(&other.replicas)
+            .flat_map(|(own, other)| own.state.changed(&other.state));
+        words += &format!(
+            ". The first entries that differ are {}",
+            serde_json::json!(Vec::from_iter(changed.take(8)))
+        );
     }
     tracing::error!("{words}");
     Some(News::Waiting(Wait::Desync, words))

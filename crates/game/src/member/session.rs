@@ -49,14 +49,34 @@ impl JsonSession {
     }
 
     /// Unless it `is_stepwise`, the state is in step with the news only after each update.
-    pub(crate) fn start(node: Node, opening: Opening, is_stepwise: bool, restarts: Arc<Restarts>) -> Result<Self, GameError> {
-        let player = Player::new(node.world(), (node.id(), node.certificate()), node.commitment_secret(), Outbox::default());
+    pub(crate) fn start(
+        node: Node,
+        opening: Opening,
+        is_stepwise: bool,
+        restarts: Arc<Restarts>,
+    ) -> Result<Self, GameError> {
+        let player = Player::new(
+            node.world(),
+            (node.id(), node.certificate()),
+            node.commitment_secret(),
+            Outbox::default(),
+        );
         let mut random = [0; 32];
         getrandom::fill(&mut random).expect("the operating system provides random bytes");
         let mut screen = Screen::new(player, &opening, random);
         let (has_played, work, news, is_closed, is_repairing) = Default::default();
         let (desk, node, topic) = (screen.desk.clone(), node.into(), opening.topic.clone());
-        let shared = Arc::new(Shared { desk, node, topic, has_played, work, news, is_closed, is_repairing, restarts });
+        let shared = Arc::new(Shared {
+            desk,
+            node,
+            topic,
+            has_played,
+            work,
+            news,
+            is_closed,
+            is_repairing,
+            restarts,
+        });
         if !opening.is_daemon {
             shared.open_outbox()?;
             screen.note_moves();
@@ -68,7 +88,10 @@ impl JsonSession {
             lock(&own.desk.tray).ended.get_or_insert(error.unwrap_or(Stopped::Shutdown.into()));
             own.news.notify();
         };
-        let thread = std::thread::Builder::new().name("murmuration-rules".into()).stack_size(STACK_BYTES).spawn(run);
+        let thread = std::thread::Builder::new()
+            .name("murmuration-rules".into())
+            .stack_size(STACK_BYTES)
+            .spawn(run);
         let thread = thread.map_err(|it| GameError::Restart(StartError::Thread(it).into()))?;
         Ok(Self { screen, shared, orders, thread: Some(thread) })
     }
@@ -83,7 +106,12 @@ impl JsonSession {
         let game = lock(&self.shared.desk.tray).game.clone()?;
         let replica = game.replica(Some(topic)).filter(|it| it.topic.is_some())?.clone();
         let module = self.view().module.clone().filter(|it| it.id() == replica.module());
-        Some(View { replica: Some(replica), module, position: game.clock.position, time: Duration::from_millis(game.time_ms) })
+        Some(View {
+            replica: Some(replica),
+            module,
+            position: game.clock.position,
+            time: Duration::from_millis(game.time_ms),
+        })
     }
 
     /// The state with the moves that are on their way, to draw.
@@ -120,7 +148,11 @@ impl JsonSession {
 
     /// Has the whole world play by another module. It is settled as a move is, once the game is ready or stuck. It is
     /// first tried on a copy, and if that fails nothing is published. It is not kept through a restart.
-    pub fn activate(&mut self, owner: &OwnerKey, Activation { module, rescue }: Activation) -> Result<MoveId, GameError> {
+    pub fn activate(
+        &mut self,
+        owner: &OwnerKey,
+        Activation { module, rescue }: Activation,
+    ) -> Result<MoveId, GameError> {
         self.screen.check_open()?;
         if owner.identity().id() != self.shared.desk.player.world.owner {
             return Err(GameError::bad_request("that is not the key of this world's owner"));
@@ -129,7 +161,9 @@ impl JsonSession {
         self.shared.open_outbox()?;
         let id = lock(&self.shared.desk.player.outbox).spare_id();
         let date_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        self.orders.send(Order { id, owner: owner.identity(), module, rescue, date_ms }).map_err(|_| Stopped::Shutdown)?;
+        self.orders
+            .send(Order { id, owner: owner.identity(), module, rescue, date_ms })
+            .map_err(|_| Stopped::Shutdown)?;
         self.shared.work.notify();
         Ok(id)
     }
@@ -183,7 +217,9 @@ impl JsonSession {
         loop {
             let seen = self.shared.news.count();
             match (self.step()?, timeout.checked_sub(start.elapsed())) {
-                (None, Some(left)) => self.shared.news.wait(seen, left.min(Duration::from_secs(3600))),
+                (None, Some(left)) => {
+                    self.shared.news.wait(seen, left.min(Duration::from_secs(3600)))
+                }
                 (news, _) => return Ok(news),
             }
         }
@@ -213,7 +249,10 @@ impl JsonSession {
 
     /// Whether the rules know this key by that account.
     pub fn is_named(&self) -> bool {
-        self.view().replica.as_ref().is_some_and(|it| self.shared.desk.player.unshown_account(&it.record).is_none())
+        self.view()
+            .replica
+            .as_ref()
+            .is_some_and(|it| self.shared.desk.player.unshown_account(&it.record).is_none())
     }
 
     /// Whether the state has caught up with the world, and moves are being sent.

@@ -59,7 +59,13 @@ impl Guesses {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, game: (Position, &Record), news: &mut Vec<News>) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        node: &Node,
+        game: (Position, &Record),
+        news: &mut Vec<News>,
+    ) {
         while self.pause.as_mut().is_some_and(|it| it.poll_unpin(cx).is_ready()) {
             if node.update_tentative(&mut self.arrived) {
                 self.on_arrivals();
@@ -119,7 +125,10 @@ impl Guesses {
     /// Returns whether it was shown.
     pub fn confirm(&mut self, event: EventId, notes: &mut Vec<Note>) -> bool {
         let Some(guess) = self.open.remove(&event) else { return false };
-        if !notes.iter().any(|it| matches!(it, Note::News(News::Move { json, .. }, _) if *json == guess.json)) {
+        if !notes
+            .iter()
+            .any(|it| matches!(it, Note::News(News::Move { json, .. }, _) if *json == guess.json))
+        {
             notes.insert(0, Note::News(News::Withdrawn(event), None));
         }
         true

@@ -69,18 +69,27 @@ impl Outbox {
     }
 
     /// Takes over the outbox of `topic`, which is another name of its own.
-    pub fn absorb(&mut self, folder: &Path, player: PeerId, topic: Option<&Topic>) -> Result<(), GameError> {
+    pub fn absorb(
+        &mut self,
+        folder: &Path,
+        player: PeerId,
+        topic: Option<&Topic>,
+    ) -> Result<(), GameError> {
         let path = path_of(folder, player, topic);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             read => read.map_err(failed(&path))?,
         };
-        let (mut other, _) = Self::read(Some(&bytes), 0).map_err(io::Error::other).map_err(failed(&path))?;
+        let (mut other, _) =
+            Self::read(Some(&bytes), 0).map_err(io::Error::other).map_err(failed(&path))?;
         if !self.world.starts_with(&other.world) {
             return Ok(());
         }
         // The world tells their outcomes again.
-        std::mem::take(&mut other.unheard).into_values().rev().for_each(|it| other.moves.push_front(it.0));
+        std::mem::take(&mut other.unheard)
+            .into_values()
+            .rev()
+            .for_each(|it| other.moves.push_front(it.0));
         self.merge(other);
         self.rewrite()?;
         fs::remove_file(&path).map_err(failed(&path))

@@ -171,7 +171,12 @@ impl Outbox {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
         for (&id, (it, outcome)) in self.unheard.range(MoveId(self.reported + 1)..) {
-            news.push(News::Settled { id, json: it.body.json(), outcome: outcome.clone(), position });
+            news.push(News::Settled {
+                id,
+                json: it.body.json(),
+                outcome: outcome.clone(),
+                position,
+            });
             self.reported = id.0;
         }
     }

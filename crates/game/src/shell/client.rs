@@ -31,14 +31,27 @@ pub struct ClientSession {
 impl ClientSession {
     /// Opens a game with the request of the verb `open`. The client must have been started with a snapshot of
     /// position 0 or later, and nobody else may read it. `outbox` is the oldest of the stored records.
-    pub fn open(client: &Client, identity: &Identity, request: &str, outbox: Option<&[u8]>, seed: [u8; 32], load: Load) -> Result<Self, GameError> {
-        let identities = u64::from_le_bytes(prefix(&blake3::derive_key("murmuration moves", &seed)));
-        let (outbox, _) = Outbox::read(outbox, identities).map_err(|it| GameError::Disk(it.into()))?;
+    pub fn open(
+        client: &Client,
+        identity: &Identity,
+        request: &str,
+        outbox: Option<&[u8]>,
+        seed: [u8; 32],
+        load: Load,
+    ) -> Result<Self, GameError> {
+        let identities =
+            u64::from_le_bytes(prefix(&blake3::derive_key("murmuration moves", &seed)));
+        let (outbox, _) =
+            Outbox::read(outbox, identities).map_err(|it| GameError::Disk(it.into()))?;
         // Nobody is ever shown this signature, and it is the same in every run.
         let signature = identity.sign(b"murmuration commitment secret");
         let secret = blake3::derive_key("murmuration commitment", signature.0.as_flattened());
         let (me, opening) = ((identity.id(), identity.certificate().copied()), opening(request)?);
-        let screen = Screen::new(Player::new(&client.link().world, me, secret, outbox.in_page()), &opening, seed);
+        let screen = Screen::new(
+            Player::new(&client.link().world, me, secret, outbox.in_page()),
+            &opening,
+            seed,
+        );
         let has_one_topic = opening.topic.is_some();
         let manner = Manner { load, has_one_topic, is_stepwise: false, predicts: false };
         let engine = Engine::new(screen.desk.clone(), &opening, manner);
@@ -85,10 +98,17 @@ impl ClientSession {
     }
 
     /// Makes a call. In an update, `seen` is 1 if there is more to do at once.
-    pub fn call(&mut self, client: &mut Client, now: Time, request: &str) -> Result<String, GameError> {
+    pub fn call(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        request: &str,
+    ) -> Result<String, GameError> {
         let (Self { engine, screen, memory, drawn }, request) = (self, parse::<Request>(request)?);
         if let Some(is_predicted) = request.reads_predicted() {
-            let state = if is_predicted { screen.predicted(GUESS_STEPS) } else { screen.view.state() }.clone();
+            let state =
+                if is_predicted { screen.predicted(GUESS_STEPS) } else { screen.view.state() }
+                    .clone();
             return Ok(request.read(&screen.view, &state, drawn));
         }
         let answer = match request {
@@ -96,17 +116,30 @@ impl ClientSession {
                 screen.acknowledge();
                 client.heed_time();
                 let mut steps = 0..STEPS;
-                let has_more = engine.work(&mut Visitor { client, now, memory, is_drained: false }, || steps.next().is_some());
+                let has_more = engine
+                    .work(&mut Visitor { client, now, memory, is_drained: false }, || {
+                        steps.next().is_some()
+                    });
                 let news = screen.update()?;
                 // The next update acknowledges the outcomes, and a page may be closed at any time.
                 let has_outcomes = news.iter().any(|it| matches!(it.news, News::Settled { .. }));
-                return Ok(update(screen, (has_more || has_outcomes || screen.has_more()).into(), &news));
+                return Ok(update(
+                    screen,
+                    (has_more || has_outcomes || screen.has_more()).into(),
+                    &news,
+                ));
             }
             Request::Play(json) => json!(screen.play(checked_move(screen.view.manifest(), json)?)?),
-            Request::Commit(name, value) => json!(screen.commit(&name, value.get().as_bytes(), client.status().time).map(|()| true)?),
+            Request::Commit(name, value) => json!(
+                screen
+                    .commit(&name, value.get().as_bytes(), client.status().time)
+                    .map(|()| true)?
+            ),
             // A client is sent only what is final.
             Request::ShowTentative(_) => json!(false),
-            Request::Activate { .. } => return Err(GameError::bad_request("only a member can activate rules")),
+            Request::Activate { .. } => {
+                return Err(GameError::bad_request("only a member can activate rules"));
+            }
             request => return keep_books(screen, request),
         };
         Ok(answer.to_string())

@@ -39,7 +39,12 @@ impl Slot {
     /// Takes one of [the verbs](super), and returns its answer. It never waits for the network.
     ///
     /// A session that has repaired its peer puts the new one in `node`. `close` first finishes a repair, which waits for the disk.
-    pub fn call(&self, node: &Mutex<Option<Node>>, verb: &str, request: &str) -> Result<String, GameError> {
+    pub fn call(
+        &self,
+        node: &Mutex<Option<Node>>,
+        verb: &str,
+        request: &str,
+    ) -> Result<String, GameError> {
         match verb {
             "script" => play_script(Module::load, parse(request)?, read_module),
             "open" => {
@@ -57,7 +62,9 @@ impl Slot {
                 let answer = table.call(parse(request)?);
                 if let Some(session) = &table.session {
                     let now = session.node();
-                    let is_new = lock(node).replace(now.clone()).is_some_and(|it| !std::ptr::eq(it.options(), now.options()));
+                    let is_new = lock(node)
+                        .replace(now.clone())
+                        .is_some_and(|it| !std::ptr::eq(it.options(), now.options()));
                     if is_new || session.screen.check_open().is_err() {
                         session.shared.is_repairing.send_replace(false);
                     }
@@ -127,7 +134,8 @@ impl Table {
     fn call(&mut self, request: Request) -> Result<String, GameError> {
         let Self { session, left, drawn } = self;
         if let Some(is_predicted) = request.reads_predicted() {
-            let predicted = session.as_mut().filter(|_| is_predicted).map(|it| it.predicted().clone());
+            let predicted =
+                session.as_mut().filter(|_| is_predicted).map(|it| it.predicted().clone());
             let view = session.as_ref().map_or(&*left, JsonSession::view);
             return Ok(request.read(view, predicted.as_ref().unwrap_or(view.state()), drawn));
         }
@@ -141,11 +149,18 @@ impl Table {
                 session.show_tentative(is_wanted);
                 json!(true)
             }
-            Request::Play(json) => json!(session.play(checked_move(session.view().manifest(), json)?)?),
-            Request::Commit(name, value) => json!(session.commit(&name, value.get().as_bytes()).map(|()| true)?),
+            Request::Play(json) => {
+                json!(session.play(checked_move(session.view().manifest(), json)?)?)
+            }
+            Request::Commit(name, value) => {
+                json!(session.commit(&name, value.get().as_bytes()).map(|()| true)?)
+            }
             Request::Activate { owner_key, module, rescue } => {
                 let owner = OwnerKey::load(&owner_key).map_err(GameError::bad_request)?;
-                json!(session.activate(&owner, Activation { module: read_module(module)?, rescue })?)
+                json!(
+                    session
+                        .activate(&owner, Activation { module: read_module(module)?, rescue })?
+                )
             }
             request => return keep_books(&mut session.screen, request),
         };

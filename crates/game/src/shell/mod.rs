@@ -51,7 +51,8 @@ use crate::screen::Screen;
 use crate::{GameError, Load, MoveId, Notice, Opening, Step, bytes_of, lock, run_script};
 
 fn topic(name: Option<String>) -> Result<Option<Topic>, GameError> {
-    name.map(|it| it.parse().map_err(|why| GameError::BadRequest(format!("{it:?}: {why}")))).transpose()
+    name.map(|it| it.parse().map_err(|why| GameError::BadRequest(format!("{it:?}: {why}"))))
+        .transpose()
 }
 
 fn opening(request: &str) -> Result<Opening, GameError> {
@@ -62,13 +63,20 @@ fn opening(request: &str) -> Result<Opening, GameError> {
         after: Option<String>,
     }
     let written: Written = parse(request)?;
-    Ok(Opening { topic: topic(written.topic)?, after: written.after.map(|it| it.parse()).transpose()?, is_daemon: false })
+    Ok(Opening {
+        topic: topic(written.topic)?,
+        after: written.after.map(|it| it.parse()).transpose()?,
+        is_daemon: false,
+    })
 }
 
 /// One call: `"update"`, or `{"play": ["claim", 7]}`.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[cfg_attr(not(feature = "member"), expect(dead_code, reason = "a client has neither files nor tentative moves"))]
+#[cfg_attr(
+    not(feature = "member"),
+    expect(dead_code, reason = "a client has neither files nor tentative moves")
+)]
 enum Request {
     Update,
     Play(Box<RawValue>),
@@ -101,7 +109,9 @@ fn keep_books(screen: &mut Screen, request: Request) -> Result<String, GameError
             ids.into_iter().for_each(|it| outbox.hear(MoveId(it)));
             outbox.write_notes();
         }
-        Request::Hold(cursor) => lock(&screen.desk.tray).held = cursor.map(|it| it.parse()).transpose()?,
+        Request::Hold(cursor) => {
+            lock(&screen.desk.tray).held = cursor.map(|it| it.parse()).transpose()?
+        }
         _ => unreachable!("the caller has dealt with any other"),
     }
     Ok("true".into())
@@ -111,7 +121,9 @@ fn keep_books(screen: &mut Screen, request: Request) -> Result<String, GameError
 fn checked_move(manifest: Option<&Manifest>, json: Box<RawValue>) -> Result<Bytes, GameError> {
     let Some(moves) = manifest.and_then(|it| it.moves.as_ref()) else { return Ok(bytes_of(json)) };
     let fits = |(kind, value): (&Value, &Value)| match kind.as_str() {
-        Some("integer") => value.as_f64().is_some_and(|it| it.fract() == 0.0 && it.abs() < 2f64.powi(53)),
+        Some("integer") => {
+            value.as_f64().is_some_and(|it| it.fract() == 0.0 && it.abs() < 2f64.powi(53))
+        }
         Some("number") => value.is_number(),
         Some("string") => value.is_string(),
         Some("boolean") => value.is_boolean(),
@@ -122,7 +134,10 @@ fn checked_move(manifest: Option<&Manifest>, json: Box<RawValue>) -> Result<Byte
     if kinds.is_some_and(|it| it.len() + 1 == call.len() && it.iter().zip(&call[1..]).all(fits)) {
         return Ok(bytes_of(json));
     }
-    let known = kinds.map_or_else(|| format!("its moves are {}", json!(Vec::from_iter(moves.keys()))), |it| format!("that one takes {}", json!(it)));
+    let known = kinds.map_or_else(
+        || format!("its moves are {}", json!(Vec::from_iter(moves.keys()))),
+        |it| format!("that one takes {}", json!(it)),
+    );
     Err(GameError::BadRequest(format!("no move of this game fits {:.200}; {known}", json.get())))
 }
 
@@ -151,17 +166,28 @@ fn parse<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T, GameError> {
 
 /// The verb `script` for a page, which names each module by its index.
 pub fn run(load: Load, request: &str, modules: &[Bytes]) -> Result<String, GameError> {
-    play_script(load, parse(request)?, |index: usize| modules.get(index).cloned().ok_or_else(|| GameError::bad_request("no module has that index")))
+    play_script(load, parse(request)?, |index: usize| {
+        modules
+            .get(index)
+            .cloned()
+            .ok_or_else(|| GameError::bad_request("no module has that index"))
+    })
 }
 
-fn play_script<M>(load: Load, script: Script<M>, file: impl Fn(M) -> Result<Bytes, GameError>) -> Result<String, GameError> {
+fn play_script<M>(
+    load: Load,
+    script: Script<M>,
+    file: impl Fn(M) -> Result<Bytes, GameError>,
+) -> Result<String, GameError> {
     let key = |text: String| text.parse::<PeerId>().map_err(GameError::bad_request);
     let step = |step| {
         Ok(match step {
             ScriptStep::Play(player, json) => Step::Play(key(player)?, bytes_of(json)),
             ScriptStep::Join(player) => Step::Join(key(player)?),
             ScriptStep::Leave(player) => Step::Leave(key(player)?),
-            ScriptStep::Commit(player, name, value) => Step::Commit(key(player)?, name, bytes_of(value)),
+            ScriptStep::Commit(player, name, value) => {
+                Step::Commit(key(player)?, name, bytes_of(value))
+            }
             ScriptStep::Wait(ms) => Step::Wait(Duration::from_millis(ms)),
             ScriptStep::Activate(module) => Step::Activate(file(module)?),
         })
@@ -169,7 +195,12 @@ fn play_script<M>(load: Load, script: Script<M>, file: impl Fn(M) -> Result<Byte
     let steps = script.steps.into_iter().map(step).collect::<Result<Vec<_>, GameError>>()?;
     let played = run_script(load, &file(script.module)?, topic(script.topic)?, &steps)?;
     let outcomes = json!(Vec::from_iter(played.outcomes.iter().map(OutcomeReport::from)));
-    let news = report::to_json(&Vec::from_iter(played.news.into_iter().map(|news| Notice { news, cursor: None })));
+    let news = report::to_json(&Vec::from_iter(
+        played.news.into_iter().map(|news| Notice { news, cursor: None }),
+    ));
     let state = played.view.state().value_at(&[""; 0]).unwrap_or_default();
-    Ok(format!(r#"{{"outcomes":{outcomes},"news":{news},"state":{state},"digest":"{}"}}"#, played.digest))
+    Ok(format!(
+        r#"{{"outcomes":{outcomes},"news":{news},"state":{state},"digest":"{}"}}"#,
+        played.digest
+    ))
 }

@@ -32,7 +32,9 @@ impl Request {
         match self {
             Self::Manifest | Self::Hash => Some(false),
             Self::Predict => Some(true),
-            Self::Fields(it) | Self::Get(it) | Self::Rows(it) | Self::Count(it) => Some(it.predicted),
+            Self::Fields(it) | Self::Get(it) | Self::Rows(it) | Self::Count(it) => {
+                Some(it.predicted)
+            }
             _ => None,
         }
     }
@@ -47,19 +49,23 @@ impl Request {
             }
             Self::Hash => json!(hex::encode(view.hash())).to_string(),
             Self::Predict => {
-                let changed = drawn.replace(state.clone()).map(|it| Vec::from_iter(state.changed(&it).take(MOST_CHANGES)));
+                let changed = drawn
+                    .replace(state.clone())
+                    .map(|it| Vec::from_iter(state.changed(&it).take(MOST_CHANGES)));
                 json!({"entries": changed.filter(|it| it.len() < MOST_CHANGES)}).to_string()
             }
             Self::Fields(_) => {
                 let kind = |it| if matches!(it, Field::Plain(_)) { "plain" } else { "table" };
                 Value::from_iter(state.fields().map(|(name, it)| (name, kind(it)))).to_string()
             }
-            Self::Get(Read { path, .. }) => {
-                state.value_at(&Vec::from_iter(path.iter().map(name))).map_or_else(|| "{}".into(), |it| format!(r#"{{"value":{it}}}"#))
-            }
+            Self::Get(Read { path, .. }) => state
+                .value_at(&Vec::from_iter(path.iter().map(name)))
+                .map_or_else(|| "{}".into(), |it| format!(r#"{{"value":{it}}}"#)),
             Self::Rows(Read { field, after, limit, .. }) => {
                 let rows = state.rows_between(field, after.as_ref().map(name).as_deref(), None);
-                let rows = rows.take(limit.unwrap_or(ROWS_AT_ONCE)).map(|(row, json)| format!("[{},{json}]", json!(row)));
+                let rows = rows
+                    .take(limit.unwrap_or(ROWS_AT_ONCE))
+                    .map(|(row, json)| format!("[{},{json}]", json!(row)));
                 format!("[{}]", Vec::from_iter(rows).join(","))
             }
             Self::Count(Read { field, .. }) => state.count(field).to_string(),

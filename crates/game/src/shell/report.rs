@@ -52,7 +52,8 @@ impl Serialize for Notice {
             #[serde(skip_serializing_if = "Option::is_none")]
             cursor: Option<String>,
         }
-        Report { news: (&self.news).into(), cursor: self.cursor.map(|it| it.to_string()) }.serialize(out)
+        Report { news: (&self.news).into(), cursor: self.cursor.map(|it| it.to_string()) }
+            .serialize(out)
     }
 }
 
@@ -145,9 +146,12 @@ impl<'a> From<&'a News> for NewsReport<'a> {
                 Self::Tentative { event: event.to_string(), account, value: vetted(json) }
             }
             News::Withdrawn(event) => Self::Withdrawn { event: event.to_string() },
-            News::Settled { id, json, outcome, position } => {
-                Self::Settled { id: *id, value: vetted(json), outcome: outcome.into(), position: position.0 }
-            }
+            News::Settled { id, json, outcome, position } => Self::Settled {
+                id: *id,
+                value: vetted(json),
+                outcome: outcome.into(),
+                position: position.0,
+            },
             News::Changed(entries) => Self::Changed { entries },
             News::Failed(words) => Self::Failed { value: words },
             News::Logged(line) => Self::Logged { value: line },
