@@ -39,6 +39,8 @@ mod replica;
 mod screen;
 mod script;
 pub mod shell;
+#[cfg(all(test, feature = "member"))]
+mod tests;
 mod turns;
 mod vetting;
 

@@ -13,6 +13,14 @@ use crate::vetting::vetted;
 /// Validates, compiles and initialises a module's file, with this machine's engine.
 pub type Load = fn(&[u8]) -> Result<Module, LoadError>;
 
+#[cfg(test)]
+thread_local! {
+    /// The steps of all the rules that this thread has run.
+    pub(crate) static STEPS_RUN: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+    /// A module that this thread's machine cannot run.
+    pub(crate) static BROKEN: std::cell::Cell<Option<ModuleId>> = const { std::cell::Cell::new(None) };
+}
+
 /// Why a game cannot take its next step.
 #[derive(Debug)]
 pub(crate) enum Halt {
@@ -87,7 +95,15 @@ impl Call<'_> {
             return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });
         };
         let inherited = if let Rule::Migrate(_, bytes) = self.rule { bytes.cloned() } else { None };
-        rules.run_inheriting(state, &input, limits, inherited)
+        let ran = rules.run_inheriting(state, &input, limits, inherited)?;
+        #[cfg(test)]
+        {
+            STEPS_RUN.set(STEPS_RUN.get() + ran.steps);
+            if BROKEN.get() == Some(rules.module().id()) {
+                return Err(MachineError("a test has broken it".into()));
+            }
+        }
+        Ok(ran)
     }
 }
 

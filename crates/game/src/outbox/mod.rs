@@ -7,7 +7,7 @@
 mod file;
 mod format;
 mod page;
-#[cfg(test)]
+#[cfg(all(test, feature = "member"))]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,28 +1,22 @@
+use std::sync::LazyLock;
+use std::time::Duration;
+
 use fastrand::Rng;
-use murmuration_chain::types::{LedgerVersion, PeerId, Position};
-use serde::{Deserialize, Serialize};
+use murmuration_chain::types::{PeerId, Position};
+use serde_json::json;
 
 use super::*;
-use crate::tests::Device;
+use crate::tests::{Device, class};
 use crate::turns::RUNS_KEPT;
-use crate::{Context, Illegal, Rules};
 
 /// It refuses every multiple of seven.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct List(Vec<u32>);
-
-impl Rules for List {
-    type Move = (String, u32);
-    type Timer = ();
-
-    fn check(&self, _: &Context, action: &Self::Move) -> Result<(), Illegal> {
-        if action.1.is_multiple_of(7) { Err("seven".into()) } else { Ok(()) }
-    }
-
-    fn apply(&mut self, _: &mut Context, action: Self::Move) {
-        self.0.push(action.1);
-    }
-}
+static LIST: LazyLock<Bytes> = LazyLock::new(|| {
+    class(
+        r#"static moves = { p: ["integer"] };
+        list = "";
+        p(ctx, n) { if (n % 7 === 0) throw new Illegal("seven"); this.list += n; }"#,
+    )
+});
 
 fn value(json: &[u8]) -> u32 {
     serde_json::from_slice::<(String, u32)>(json).unwrap().1
@@ -30,15 +24,20 @@ fn value(json: &[u8]) -> u32 {
 
 /// One session. All have the same key.
 struct Tab {
-    game: Device<List>,
+    game: Device,
     outcomes: Vec<(u32, Outcome)>,
     turns: Vec<u32>,
+    /// The outcomes that it has been given and has not come back from. With none, it never does.
+    handed_out: Option<Vec<MoveId>>,
 }
 
 impl Tab {
     fn open(stored: Option<&[u8]>, seed: u64, snapshot: Option<&Bytes>) -> Self {
-        let game = Device::new(1, None, Outbox::read(stored, seed).unwrap().0, snapshot);
-        Self { game, outcomes: Vec::new(), turns: Vec::new() }
+        thread_local!(static BEGINNING: Bytes = Device::begin(&LIST));
+        let (outbox, beginning) =
+            (Outbox::read(stored, seed).unwrap().0, BEGINNING.with(Bytes::clone));
+        let game = Device::new(1, None, outbox, snapshot.unwrap_or(&beginning));
+        Self { game, outcomes: Vec::new(), turns: Vec::new(), handed_out: Some(Vec::new()) }
     }
 
     fn play(&mut self, value: u32) {
@@ -46,15 +45,21 @@ impl Tab {
     }
 
     fn read(&mut self, log: &[Bytes]) {
-        self.game.player.acknowledge();
-        self.game.player.settle();
-        while let Some(payload) = log.get(self.game.player.position().0 as usize).cloned() {
+        self.handed_out
+            .iter_mut()
+            .flat_map(|it| it.drain(..))
+            .for_each(|it| self.game.outbox().hear(it));
+        self.game.settle();
+        while let Some(payload) = log.get(self.game.position().0 as usize).cloned() {
             self.game.apply(PeerId([1; 32]), 0, payload);
-            self.game.player.settle();
+            self.game.settle();
         }
-        while let Some(news) = self.game.player.take_news() {
+        for news in self.game.news.drain(..) {
             match news {
-                News::Settled { json, outcome, .. } => self.outcomes.push((value(&json), outcome)),
+                News::Settled { id, json, outcome, .. } => {
+                    self.handed_out.iter_mut().for_each(|it| it.push(id));
+                    self.outcomes.push((value(&json), outcome))
+                }
                 News::Move { json, .. } => self.turns.push(value(&json)),
                 _ => {}
             }
@@ -62,25 +67,26 @@ impl Tab {
     }
 
     fn send(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.game.player.settle();
-        self.game.player.take_envelopes().into_iter().map(|it| it.1)
+        self.game.settle();
+        self.game.send(Duration::ZERO).into_iter()
     }
 
     fn finish(&mut self, log: &mut Vec<Bytes>) {
-        for _ in 0..=self.game.player.unsettled() {
+        let unsettled = self.game.outbox().moves.len();
+        for _ in 0..=unsettled {
             self.read(log);
             log.extend(self.send());
         }
-        assert_eq!(self.game.player.unsettled(), 0);
+        assert_eq!(self.game.outbox().moves.len(), 0);
     }
 
     fn stored(&self) -> Vec<u8> {
-        self.game.player.outbox.encode()
+        self.game.outbox().encode()
     }
 }
 
 /// Three sessions of one key lag, lose events, and start again from any old outbox and any snapshot.
-fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
+fn play_at_random(seed: u64) -> bool {
     let (mut rng, mut log, mut wire) = (Rng::with_seed(seed), Vec::new(), Vec::new());
     let mut judge = Tab::open(None, 0, None);
     let mut tabs = [(); 3].map(|()| Tab::open(None, rng.u64(..), None));
@@ -89,9 +95,6 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
     for step in 3..rng.u32(20..400) {
         let index = rng.usize(..3);
         let tab = &mut tabs[index];
-        // A third of the worlds move to the second edition on the way.
-        let has_moved = version == LedgerVersion::V1 && step > 100;
-        tab.game.player.ledger_version = if has_moved { LedgerVersion::V2 } else { version };
         match rng.u8(..20) {
             0..4 => {
                 tab.play(step);
@@ -104,7 +107,7 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
                 rng.shuffle(&mut wire);
                 wire.pop();
                 wire.extend(rng.choice(&log).cloned());
-                tab.game.player.send_again(0);
+                tab.game.sender.send_again(0);
             }
             16 => {
                 judge.read(&log);
@@ -112,7 +115,7 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
             }
             17 => {
                 let other = Outbox::read(Some(rng.choice(&copies).unwrap()), 0).unwrap().0;
-                tab.game.player.outbox.merge(other);
+                tab.game.outbox().merge(other);
                 copies.push(tab.stored());
             }
             _ => {
@@ -127,8 +130,7 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
     log.append(&mut wire);
     let reopened = copies.iter().map(|it| Tab::open(Some(it), rng.u64(..), snapshots.last()));
     for mut tab in tabs.into_iter().chain(reopened) {
-        tab.game.player.ledger_version = version;
-        tab.game.player.send_again(0);
+        tab.game.sender.send_again(0);
         tab.finish(&mut log);
         judge.read(&log);
         assert_eq!(tab.game.snapshot(), judge.game.snapshot(), "seed {seed}");
@@ -146,16 +148,16 @@ fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
         assert_eq!(*outcome == Outcome::Taken, !value.is_multiple_of(7), "seed {seed}: {value}");
     }
     assert!(makers.keys().all(|value| outcomes.iter().any(|it| it.0 == *value)), "seed {seed}");
-    let mut all_turns = judge.game.player.replica.record.players.values();
-    let remembers_all = version.0 == 2 && all_turns.all(|it| it.fate(1) != Fate::Unknown);
+    let player = judge.game.record().player(PeerId([1; 32]));
+    let remembers_all = player.is_none_or(|it| it.turns.fate(1) != Fate::Unknown);
     assert!(!remembers_all || judge.turns.len() == makers.len(), "seed {seed} lost a move");
     remembers_all
 }
 
 #[test]
 fn no_copy_of_an_outbox_doubles_or_reorders_a_move_or_reports_a_false_outcome() {
-    let runs = (0..900).filter(|&seed| play_at_random(seed, LedgerVersion(seed as u16 % 3)));
-    assert!(runs.count() > 50, "too few runs were checked for lost moves");
+    let runs = (0..900).filter(|&seed| play_at_random(seed));
+    assert!(runs.count() > 150, "too few runs were checked for lost moves");
 }
 
 #[test]
@@ -171,7 +173,6 @@ fn a_move_in_a_closed_outbox_outlasts_the_outcomes_of_many_sessions_elsewhere() 
 #[test]
 fn an_old_copy_of_an_outbox_sends_only_what_had_no_turn_after_many_sessions_elsewhere() {
     let (mut closed, mut log) = (Tab::open(None, 1, None), Vec::new());
-    closed.game.player.ledger_version = LedgerVersion::V2;
     closed.play(7);
     log.extend(closed.send());
     closed.play(8);
@@ -219,7 +220,6 @@ fn play_elsewhere(sessions: usize, log: &mut Vec<Bytes>) -> Option<Bytes> {
     let mut snapshot = None;
     for seed in 0..sessions as u64 {
         let mut other = Tab::open(None, Rng::with_seed(seed).u64(..), snapshot.as_ref());
-        other.game.player.ledger_version = LedgerVersion::V2;
         other.play(2);
         other.finish(log);
         snapshot = Some(other.game.snapshot());
@@ -246,15 +246,16 @@ fn moves_of_many_sessions_in_one_outbox_outlast_a_snapshot_of_the_first_edition(
         tab.play(value);
     }
     judge.read(&log);
+    judge.game.forget_runs();
     tab = Tab::open(Some(&tab.stored()), 9, Some(&judge.game.snapshot()));
     tab.finish(&mut log);
-    assert_eq!(tab.game.host.state.0, [1, 2, 3, 4]);
+    assert_eq!(tab.game.read(&["list"]), json!("1234"));
 }
 
 #[test]
 fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
     let (mut tab, mut log) = (Tab::open(None, 1, None), Vec::new());
-    tab.game.player.handed_out = None;
+    tab.handed_out = None;
     for value in [7, 8] {
         tab.play(value);
         tab.finish(&mut log);
@@ -272,7 +273,7 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
     let mut tab = Tab::open(None, 1, None);
     let (mut whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
     (1..=5).for_each(|it| tab.play(it));
-    let ends = Vec::from_iter(tab.game.player.outbox.moves.iter().map(|it| {
+    let ends = Vec::from_iter(tab.game.outbox().moves.iter().map(|it| {
         Entry::made(it).write(&mut whole);
         whole.len()
     }));
@@ -330,18 +331,20 @@ const FIRST_FORMATS_EVENTS: [&[u8]; 3] = [
 
 #[test]
 fn an_outbox_of_the_first_format_loses_and_doubles_no_move_however_often_it_is_opened() {
-    for (delivered, version) in [(1, 1), (2, 2), (3, 1), (3, 2)] {
+    for (delivered, is_first_edition) in [(1, true), (2, false), (3, true), (3, false)] {
         let mut log = FIRST_FORMATS_EVENTS.map(Bytes::from_static)[..delivered].to_vec();
         let mut tab = Tab::open(None, 0, None);
         tab.read(&log);
+        if is_first_edition {
+            tab.game.forget_runs();
+        }
         for (seed, value) in [(LAP / 2, 8), (LAP / 3, 9)] {
             tab = Tab::open(Some(FIRST_FORMAT), seed, Some(&tab.game.snapshot()));
-            tab.game.player.ledger_version = LedgerVersion(version);
             tab.play(value);
             tab.finish(&mut log);
             assert!(value == 9 || tab.outcomes == [2, 3, 4, 5, 8].map(|it| (it, Outcome::Taken)));
         }
-        assert_eq!(tab.game.host.state.0, [1, 2, 3, 4, 5, 8, 9]);
+        assert_eq!(tab.game.read(&["list"]), json!("1234589"));
     }
 }
 
@@ -355,10 +358,7 @@ fn a_move_with_no_number_is_not_made_again_if_the_first_format_may_have_sent_it(
     ));
     let mut tab = Tab::open(Some(FIRST_FORMAT), 1, None);
     tab.finish(&mut log);
-    assert_eq!(
-        (tab.game.player.position(), &tab.outcomes[2]),
-        (Position(4), &(4, Outcome::Forgotten))
-    );
+    assert_eq!((tab.game.position(), &tab.outcomes[2]), (Position(4), &(4, Outcome::Forgotten)));
 }
 
 #[cfg(feature = "member")]
@@ -372,7 +372,7 @@ fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
         let id = outbox.push(Body::Move(vec![b'1'; 10_000].into())).unwrap();
         let number = outbox.moves[0].number;
         assert!(turns.admit(Turn { number, follows: 0, unsettled: number }));
-        outbox.settle(&turns, &mut VecDeque::new());
+        outbox.settle(&turns, Position(0), &mut Vec::new());
         outbox.hear(id);
         outbox.write_notes();
     }
@@ -416,7 +416,7 @@ fn a_power_cut_just_after_the_call_loses_no_move() {
 fn a_page_sends_each_stored_move_once_and_no_other() {
     let open = |storage: &[Vec<u8>], seed| {
         let mut tab = Tab::open(storage.first().map(|it| &it[..]), seed, None);
-        let outbox = &mut tab.game.player.outbox;
+        let outbox = tab.game.player.outbox.get_mut().unwrap();
         *outbox = std::mem::take(outbox).in_page();
         storage.iter().skip(1).for_each(|it| _ = outbox.adopt(it).unwrap());
         tab
@@ -427,7 +427,7 @@ fn a_page_sends_each_stored_move_once_and_no_other() {
         let mut stored = BTreeSet::new();
         for step in 1..200 {
             let (tab, unanswered) = &mut tabs[rng.usize(..3)];
-            let outbox = &mut tab.game.player.outbox;
+            let outbox = tab.game.player.outbox.get_mut().unwrap();
             match rng.u8(..12) {
                 0..3 => tab.play(step),
                 3..5 => {

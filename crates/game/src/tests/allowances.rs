@@ -1,0 +1,98 @@
+//! What cheaters with many keys can and cannot do with steps.
+
+use fastrand::Rng;
+use murmuration_module::Limits;
+
+use super::sim::Town;
+use super::*;
+use crate::Outcome;
+use crate::envelope::{Body, Turn, wrap};
+
+/// Each rule counts itself. A turn of `spin`'s loop takes a few hundred steps.
+static BUSY: LazyLock<Bytes> = LazyLock::new(|| {
+    class(
+        r#"static moves = { work: ["integer"], later: ["integer", "integer"], fork: [] };
+        done = 0;
+        rung = 0;
+        spin(turns) { for (let i = 0; i !== turns; i++); }
+        work(ctx, turns) { this.spin(turns); this.done++; }
+        later(ctx, ms, turns) { ctx.after(ms, "ring", turns); }
+        ring(ctx, turns) { this.spin(turns); this.rung++; }
+        fork(ctx) { this.spin(3000); ctx.after(1, "fork"); ctx.after(1, "fork"); }"#,
+    )
+});
+
+/// What the three pools gain in a second, and hold.
+const STEPS_PER_S: u64 = 700_000_000;
+const BURST: u64 = 1_510_000_000;
+
+fn turn(number: u64, json: &str) -> Bytes {
+    wrap(Turn { number, follows: 0, unsettled: number }, &Body::Move(json.to_owned().into()))
+}
+
+#[test]
+fn cheaters_with_any_number_of_keys_take_bounded_steps_and_hold_up_no_cheap_move_or_timer() {
+    for (seed, keys) in [1, 100, 1 << 16].into_iter().enumerate() {
+        let mut rng = Rng::with_seed(seed as u64);
+        let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+        let (honest, rounds, before) = (PeerId([1; 32]), 30, crate::library::STEPS_RUN.get());
+        for round in 1..=rounds {
+            for _ in 0..50 {
+                let cheater = crate::player(&rng.u32(..keys).to_string());
+                let bomb = rng
+                    .choice([r#"["work",-1]"#, r#"["later",1,-1]"#, r#"["fork"]"#, "[[["])
+                    .unwrap();
+                it.apply(
+                    cheater,
+                    100 * round,
+                    if rng.bool() { turn(rng.u64(1..), bomb) } else { bomb.into() },
+                );
+            }
+            it.apply(honest, 100 * round, turn(2 * round, r#"["work",10]"#));
+            it.apply(honest, 100 * round, turn(2 * round + 1, r#"["later",50,10]"#));
+        }
+        it.wait_until(100 * rounds + 50);
+        let steps = crate::library::STEPS_RUN.get() - before;
+        assert!(
+            (BURST / 2..=BURST + STEPS_PER_S * (rounds + 1) / 10).contains(&steps),
+            "{keys} keys took {steps}"
+        );
+        assert!(it.deferred.iter().any(|it| it.0 != honest) || keys == 1);
+        assert_eq!([it.read(&["done"]), it.read(&["rung"])], [rounds, rounds], "with {keys} keys");
+    }
+}
+
+#[test]
+fn a_cheater_cannot_spend_another_accounts_credit() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    let (honest, heavy) = (PeerId([1; 32]), r#"["work",100000]"#);
+    it.apply(honest, 0, turn(1, r#"["work",0]"#));
+    (0..200)
+        .for_each(|key| it.apply(crate::player(&key.to_string()), 60_000, r#"["work",-1]"#.into()));
+    it.apply(PeerId([2; 32]), 60_000, turn(1, heavy));
+    it.apply(honest, 60_000, turn(2, heavy));
+    assert_eq!((it.read(&["done"]), it.deferred), (2.into(), vec![(PeerId([2; 32]), 1)]));
+}
+
+#[test]
+fn a_player_who_outruns_the_world_is_slowed_and_gets_the_outcomes_of_an_idle_one() {
+    let mut town = Town::new(&BUSY);
+    let ann = town.join(1);
+    let (moves, before) = (150, crate::library::STEPS_RUN.get());
+    (0..moves).for_each(|it| {
+        _ = town.play(ann, if it % 50 == 49 { r#"["work",-1]"# } else { r#"["work",100000]"# })
+    });
+    town.run_until(|town| town.peers[ann].outcomes.len() == moves);
+    for (index, (_, outcome)) in town.peers[ann].outcomes.iter().enumerate() {
+        let has_failed = matches!(outcome, Outcome::Illegal(it) if it.contains("the rules failed") && it.contains("steps"));
+        assert!(
+            if index % 50 == 49 { has_failed } else { *outcome == Outcome::Taken },
+            "{index}: {outcome:?}"
+        );
+    }
+    assert_eq!(town.read(ann, &["done"]), 147);
+    assert!(
+        town.log.len() > moves
+            && crate::library::STEPS_RUN.get() - before > 30 * Limits::RULE.steps
+    );
+}

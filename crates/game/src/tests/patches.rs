@@ -1,0 +1,215 @@
+//! Activations, rescues and desyncs.
+
+use std::sync::Arc;
+
+use serde_json::json;
+
+use super::sim::Town;
+use super::*;
+use crate::activation::Terms;
+use crate::{Opening, Outcome, Wait};
+
+/// Its move adds so much, and its state says which rules have migrated it.
+fn counter(version: u32, more: &str) -> Bytes {
+    class(&format!(
+        r#"static version = {version}; static moves = {{ add: [] }}; sum = 0; versions = [{version}];
+        add() {{ this.sum += 10 ** ({version} - 1); }}
+        migrate(ctx, old) {{ Object.assign(this, old); this.versions = [...old.versions, {version}]; }}
+        {more}"#
+    ))
+}
+
+static VERSIONS: LazyLock<[Bytes; 3]> = LazyLock::new(|| [1, 2, 3].map(|it| counter(it, "")));
+const ADD: &str = r#"["add"]"#;
+
+fn pair(module: &Bytes) -> (Town, usize, usize) {
+    let mut town = Town::new(module);
+    let (ann, bob) = (town.join(1), town.join(2));
+    (town, ann, bob)
+}
+
+fn add(town: &mut Town, peer: usize, count: usize) {
+    (0..count).for_each(|_| _ = town.play(peer, ADD));
+}
+
+#[track_caller]
+fn assert_refused(outcome: Outcome, words: &str) {
+    assert!(matches!(&outcome, Outcome::Illegal(it) if it.contains(words)), "{outcome:?}");
+}
+
+/// Publishes an activation that no session has tried on a copy.
+fn force(town: &mut Town, signer: &Identity, serial: u64, module: &Bytes) -> Post {
+    town.modules.insert(ModuleId::of(module), module.clone());
+    let payload =
+        Terms { serial, module: ModuleId::of(module).0, base: None }.sign(&town.world, signer);
+    let post = Post { topic: None, payload };
+    town.wire.push((PeerId([9; 32]), post.clone()));
+    town.converge();
+    post
+}
+
+#[test]
+fn an_activation_cannot_be_forged_replayed_or_reordered_into_a_downgrade() {
+    let (mut town, ann, _) = pair(&VERSIONS[0]);
+    let same_version = counter(1, "mended = true;");
+    force(&mut town, &Identity::from_secret([5; 32]), 9, &VERSIONS[1]);
+    let first = force(&mut town, &OWNER, 1, &VERSIONS[0]);
+    force(&mut town, &OWNER, 3, &same_version);
+    force(&mut town, &OWNER, 2, &VERSIONS[0]);
+    town.wire.push((PeerId([9; 32]), first));
+    town.converge();
+    assert_eq!(town.peers[ann].screen.view.module(), Some(ModuleId::of(&same_version)));
+    assert_eq!(town.activate(ann, &VERSIONS[2], false), Outcome::Taken);
+    assert_refused(town.activate(ann, &VERSIONS[1], false), "plays by version 3");
+    assert_eq!(town.read(ann, &["versions"]), json!([1, 3]));
+}
+
+#[test]
+fn a_faulty_patch_is_refused_and_changes_nothing_even_if_it_is_published() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    let faulty = [
+        (
+            class("static version = 2; migrate(ctx) { this.sum = 99; ctx.tell(1); null.x; }"),
+            "the migration to version 2 failed",
+        ),
+        (counter(2, r#"static topics = ["a"];"#), "same topics"),
+        (Bytes::from_static(b"\0asm\x01\0\0\0"), "not a module"),
+    ];
+    for (index, (module, words)) in faulty.iter().enumerate() {
+        let events = town.log.len();
+        assert_refused(town.activate(ann, module, false), words);
+        assert_eq!(town.log.len(), events);
+        force(&mut town, &OWNER, 1 + index as u64, module);
+        add(&mut town, bob, 1);
+        town.converge();
+    }
+    assert_eq!(town.activate(ann, &VERSIONS[1], false), Outcome::Taken);
+    assert_eq!(town.read(ann, &[]), json!({"sum": 3, "versions": [1, 2]}));
+    assert!(!town.peers[ann].news.iter().any(|it| matches!(it.news, News::Told(_))));
+}
+
+#[test]
+fn a_world_whose_start_fails_goes_on_under_mended_rules() {
+    let (mut town, ann, bob) = pair(&counter(1, "start() { null.x; }"));
+    add(&mut town, bob, 1);
+    town.push(PeerId([9; 32]), Post { topic: None, payload: ADD.into() });
+    town.run_until(|it| {
+        it.peers[bob].waits_for(Wait::Rules).is_some_and(|it| it.contains("failed to start"))
+    });
+    assert_eq!(town.activate(ann, &VERSIONS[0], false), Outcome::Taken);
+    town.converge();
+    assert_eq!(town.read(bob, &["sum"]), 2);
+}
+
+#[test]
+fn a_module_that_comes_late_is_played_from_its_own_position() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    add(&mut town, ann, 1);
+    town.converge();
+    town.order(ann, &VERSIONS[1], (false, false));
+    town.run_until(|it| it.peers[bob].waits_for(Wait::Rules).is_some());
+    [ann, bob].into_iter().for_each(|it| add(&mut town, it, 1));
+    town.run_until(|it| it.read(ann, &["sum"]) == 11);
+    town.modules.insert(ModuleId::of(&VERSIONS[1]), VERSIONS[1].clone());
+    town.converge();
+    assert_eq!(town.read(bob, &["sum"]), 21);
+}
+
+/// Only one peer ever has the second module, and plays on with it.
+#[test]
+fn the_owner_can_patch_past_a_module_that_nobody_can_fetch() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    let cat = town.join(3);
+    add(&mut town, ann, 1);
+    town.converge();
+    assert_refused(town.activate(ann, &VERSIONS[2], true), "not stuck");
+    town.order(cat, &VERSIONS[1], (false, false));
+    town.run_until(|it| it.peers[ann].waits_for(Wait::Rules).is_some());
+    add(&mut town, cat, 600);
+    add(&mut town, bob, 1);
+    town.run_until(|it| it.read(cat, &["sum"]) == 6001);
+    assert_refused(town.activate(ann, &VERSIONS[2], false), "rescue");
+    assert_eq!(town.activate(ann, &VERSIONS[2], true), Outcome::Taken);
+    town.converge();
+    assert_eq!(town.read(cat, &[]), json!({"sum": 60_101, "versions": [1, 3]}));
+
+    // A newcomer replays it all, and another starts from the snapshot of the rescue.
+    town.join(4);
+    town.converge();
+    town.seal(ann);
+    town.trimmed = town.sealed[0].0.position;
+    town.join(5);
+    town.restart(cat, &Opening::default(), 1);
+    town.converge();
+    assert!(town.peers.iter().all(|it| it.own.snapshots.values().last() == town.sealed.last()));
+}
+
+#[test]
+fn the_owner_can_patch_past_a_move_that_no_machine_can_run() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    add(&mut town, ann, 1);
+    town.converge();
+    crate::library::BROKEN.set(Some(ModuleId::of(&VERSIONS[0])));
+    add(&mut town, bob, 2);
+    town.run_until(|town| town.peers.iter().all(|it| it.waits_for(Wait::Rules).is_some()));
+    assert_eq!((town.read(bob, &["sum"]), town.peers[bob].outcomes.len()), (1.into(), 0));
+    crate::library::BROKEN.set(None);
+    assert_eq!(town.activate(ann, &VERSIONS[1], true), Outcome::Taken);
+    town.converge();
+    assert_eq!((town.read(bob, &["sum"]), town.peers[bob].outcomes.len()), (21.into(), 2));
+}
+
+/// The snapshot with another sum.
+fn forged((place, bytes): &(Bookmark, Bytes)) -> (Bookmark, Bytes) {
+    let mut game = Game::decode(bytes).unwrap();
+    Arc::make_mut(&mut game.replicas[0]).state.put("sum", None, b"500020").unwrap();
+    (*place, game.encode())
+}
+
+#[test]
+fn no_vote_replaces_a_state_and_the_owner_can_go_on_from_the_last_agreed_one() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    for is_honest in [true, false] {
+        add(&mut town, bob, 520);
+        town.converge();
+        town.round();
+        town.seal(ann);
+        town.sealed.last_mut().filter(|_| !is_honest).into_iter().for_each(|it| *it = forged(it));
+    }
+    let is_stuck = |town: &Town| {
+        town.peers
+            .iter()
+            .all(|it| it.waits_for(Wait::Desync).is_some_and(|it| it.contains("still differs")))
+    };
+    town.run_until(is_stuck);
+    add(&mut town, bob, 1);
+    town.restart(ann, &Opening::default(), 1);
+    town.run_until(is_stuck);
+    assert_eq!((town.read(ann, &["sum"]), town.read(bob, &["sum"])), (1000.into(), 1040.into()));
+    assert_eq!(town.peers[bob].screen.unsettled(), 1);
+    assert_eq!(town.activate(ann, &VERSIONS[0], true), Outcome::Taken);
+    town.converge();
+    assert_eq!(town.read(ann, &["sum"]), 1041);
+}
+
+#[test]
+fn a_game_whose_own_snapshot_was_wrong_computes_it_again_and_goes_on() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    for _ in 0..2 {
+        add(&mut town, ann, 520);
+        town.converge();
+        town.round();
+        town.seal(ann);
+    }
+    town.peers[bob].own.snapshots.values_mut().last().into_iter().for_each(|it| *it = forged(it));
+    town.restart(bob, &Opening::default(), 1);
+    add(&mut town, bob, 1);
+    town.converge();
+    assert!(
+        town.peers[bob].news.iter().any(|it| matches!(it.news, News::Waiting(Wait::Desync, _)))
+    );
+    assert_eq!(
+        (town.read(bob, &["sum"]), town.peers[bob].own.snapshots.values().last()),
+        (1041.into(), town.sealed.last())
+    );
+}
