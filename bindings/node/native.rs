@@ -1,6 +1,6 @@
 //! The bridge, for Node.js. `src/peer.ts` loads it.
 
-use napi::bindgen_prelude::{Buffer, Env, Function, Object, Result};
+use napi::bindgen_prelude::{Buffer, Either, Env, Object, Result};
 use napi_derive::napi;
 
 /// A place for one peer.
@@ -25,16 +25,18 @@ impl Bridge {
         Ok(promise)
     }
 
-    /// A call of the game layer, which gives the `shell` its orders meanwhile.
+    /// A call of the game layer.
     #[napi(catch_unwind)]
-    pub fn game(
-        &self,
-        verb: String,
-        request: String,
-        shell: Function<'_, String, String>,
-    ) -> String {
-        self.0.game(&verb, &request, &mut |order| {
-            shell.call(order.into()).map_err(|it| it.reason.clone())
-        })
+    pub fn game(&self, verb: String, request: String) -> String {
+        self.0.game(&verb, &request)
+    }
+}
+
+/// The module of a file of rules, or what is wrong with it.
+#[napi(catch_unwind)]
+pub fn build_game(path: String) -> Either<Buffer, String> {
+    match murmuration_script::build(path) {
+        Ok(module) => Either::A(module.into()),
+        Err(error) => Either::B(error.to_string()),
     }
 }

@@ -10,8 +10,10 @@ import { MurmurationError } from "./types.js";
 interface Native {
   Bridge: new () => {
     call(request: string, data: Uint8Array): Promise<[string, Buffer]>;
-    game(verb: string, request: string, shell: (order: string) => string): string;
+    game(verb: string, request: string): string;
   };
+  /** The module, or what is wrong. */
+  buildGame(path: string): Buffer | string;
 }
 
 let native: Native | undefined;

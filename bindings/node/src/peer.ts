@@ -23,6 +23,8 @@ export interface Settings {
 
 /** A new world's settings. */
 export interface WorldSettings {
+  /** The path of the module with the game's rules, as `buildGame` or `murmuration game build` makes it. */
+  game?: string;
   /** The game and the version of its rules, in at most 128 bytes. */
   rules?: string;
   /** Put joins and leaves in the stream, each at a position of its own. */
@@ -371,8 +373,8 @@ const running = new Set<Peer>();
 
 export interface Call {
   (request: Record<string, unknown>, extra?: Abortable & { data?: Uint8Array }): Promise<{ ok: any; data: Buffer }>;
-  /** A call of the game layer, which gives the shell its orders meanwhile. */
-  game(verb: string, request: unknown, shell: (order: string) => string): any;
+  /** A call of the game layer. `crates/game/src/shell` lists them. */
+  game(verb: string, request: unknown): any;
 }
 
 export function openBridge(): Call {
@@ -382,7 +384,7 @@ export function openBridge(): Call {
     const [json, data] = await untilAborted(bridge.call(JSON.stringify(request), bytes), signal);
     return { ok: unpack(json, request.key), data };
   };
-  call.game = (verb, request, shell) => unpack(bridge.game(verb, JSON.stringify(request), shell));
+  call.game = (verb, request) => unpack(bridge.game(verb, JSON.stringify(request)));
   return call;
 }
 

@@ -1,8 +1,8 @@
 /** A game on a peer. */
 
-import { type Call, EventEmitter, firstTopic, internals, type Peer, soon, Stopped } from "./platform.js";
-import { type Context, type Game, type GameClass, isMove, Shell } from "./rules.js";
-import { adopt } from "./state.js";
+import { type Call, EventEmitter, firstTopic, internals, type Peer, Refused, soon, Stopped, warn } from "./platform.js";
+import { type Context, type Game, type GameClass, isMove, plain } from "./rules.js";
+import { type Entry, View } from "./view.js";
 
 /** What became of a move. `ok` is null if that is no longer known, as after restoring a backup of the folder. */
 export interface Outcome {
@@ -12,36 +12,46 @@ export interface Outcome {
 
 /** One thing that has happened. `docs/game-layer.md` describes each type. */
 export type News =
-  | { type: "move"; position: number; event: string; account: string; value: unknown; outcome: Outcome }
+  | { type: "move"; cursor: string; position: number; event: string; account: string; value: unknown; outcome: Outcome }
   | { type: "tentative"; event: string; account: string; value: unknown }
   | { type: "withdrawn"; event: string }
-  | { type: "settled"; id: number; value: unknown; outcome: Outcome }
-  | { type: "joined" | "left"; account: string }
-  | { type: "told"; value: any }
-  | { type: "patched"; value: number }
-  | { type: "unsaved"; value: string }
+  | { type: "settled"; id: number; position: number; value: unknown; outcome: Outcome }
+  | { type: "joined" | "left"; cursor: string; account: string }
+  | { type: "told"; cursor: string; value: any }
+  | { type: "changed"; entries: Entry[] }
+  | { type: "patched"; cursor: string; value: number }
+  | { type: "failed"; cursor: string; value: string }
+  | { type: "logged" | "unsaved"; value: string }
   | { type: "loaded"; position: number }
-  | { type: "waiting"; cause: "joining" | "holding" | "gap" | "desync" | "recovery"; value: string }
+  | { type: "waiting"; cause: "joining" | "holding" | "gap" | "desync" | "recovery" | "rules"; value: string }
   | { type: "ready" };
 
+export interface SessionOptions {
+  /** A game with topics is played in one. By default that is its client's first, or else the game's. */
+  topic?: string;
+  /** The `cursor` of the last news that the program has handled. The session then gives exactly the news after that. */
+  after?: string;
+}
+
 /** A game's moves, as functions that take no `ctx`. */
-export type Moves<G> = {
-  [Name in keyof G]: G[Name] extends (ctx: Context, ...args: infer Args) => void
-    ? (...args: Args) => Promise<Outcome>
-    : never;
-};
+export type Moves<G> = 0 extends 1 & G
+  ? Record<string, (...args: unknown[]) => Promise<Outcome>>
+  : { [Name in keyof G]: G[Name] extends (ctx: Context, ...args: infer Args) => void ? (...args: Args) => Promise<Outcome> : never };
 
 interface Waiter<T> {
   resolve(value: T): void;
   reject(error: unknown): void;
 }
 
+/** The last session of each peer, which is the only one whose state the peer still has. */
+const latest = new WeakMap<Peer, object>();
+
 /**
  * One player's copy of a game. It goes on from its last snapshot, sends its outbox, and keeps its state up
  * to date between the program's own tasks. It emits "news", and "error" if it cannot go on. With
  * `await using`, its peer leaves the world at the end of the block.
  */
-export class Session<G extends Game> extends EventEmitter<{ news: [News]; error: [Error] }> implements AsyncDisposable {
+export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; error: [Error] }> implements AsyncDisposable {
   /** Each puts a move in the outbox. It has exactly one turn, after the player's earlier moves. */
   readonly moves: Moves<G>;
   /** This player's `ctx.account`. */
@@ -53,58 +63,113 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
   isReady = false;
   /** How many moves are in the outbox. */
   unsettled: number;
-  readonly #shell: Shell;
+  /** The version of the rules that the state is of. It is 0 until the first `loaded` news. */
+  version = 0;
+  readonly #game?: GameClass<G>;
+  readonly #final: View;
+  readonly #predicted: View;
+  /** The moves of the world's rules, if their language lists them. */
+  #worldsMoves?: GameClass["moves"] | null;
+  #isPredictionStale = true;
   readonly #call: Call;
   readonly #open = new Map<number, Waiter<Outcome>>();
   readonly #waits = new Map<Waiter<void>, () => unknown>();
   #isReporting = false;
   #ended?: Error;
 
-  /** A game with topics is played in one. By default that is its client's first, or else the game's. */
+  /** The world has the rules. Their class is optional, and gives the state its types, its helper methods and its first values. */
+  constructor(peer: Peer, game?: GameClass<G>, options?: SessionOptions);
+  constructor(peer: Peer, options: SessionOptions);
   constructor(
     readonly peer: Peer,
-    game: GameClass<G>,
-    { topic = firstTopic(peer) }: { topic?: string } = {},
+    gameOrOptions?: GameClass<G> | SessionOptions,
+    options: SessionOptions = {},
   ) {
     super();
-    [this.#shell, this.#call] = [new Shell(game, topic), internals(peer).call];
-    const names = [...this.#shell.classes.values()].flatMap((it) => Object.keys(it.moves));
-    this.moves = Object.fromEntries(names.map((name) => [name, this.play.bind(this, name)])) as Moves<G>;
-    [this.account, this.unsettled] = this.#ask("open", [...this.#shell.versions, this.#shell.topic, this.#shell.topics]);
+    if (typeof gameOrOptions === "function") this.#game = gameOrOptions;
+    else options = gameOrOptions ?? options;
+    const { topic = firstTopic(peer) ?? this.#game?.topics[0], after } = options;
+    if (topic !== undefined && this.#game?.topics.includes(topic) === false) {
+      throw new Refused("bad_request", `${JSON.stringify(topic)} is not among this game's \`topics\``);
+    }
+    const blank = this.#game ? new this.#game() : {};
+    this.#call = internals(peer).call;
+    this.#final = new View((verb, request) => this.#read({ [verb]: request }), blank);
+    this.#predicted = new View((verb, request) => this.#read({ [verb]: { ...request, predicted: true } }), blank, () => this.#predict());
+    const named = Object.fromEntries(Object.keys(this.#game?.moves ?? {}).map((name) => [name, this.play.bind(this, name)]));
+    // A patch may add moves. What `await` and JSON look for is none.
+    const isName = (name: string | symbol): name is string => typeof name === "string" && name !== "then" && name !== "toJSON";
+    this.moves = new Proxy(named, { get: (_, name) => (isName(name) ? this.play.bind(this, name) : undefined) }) as Moves<G>;
+    [this.account, this.unsettled] = this.#ask("open", { topic, after });
+    latest.set(peer, this);
     soon(() => this.#follow());
   }
 
-  /** The final state. Ask each time, since a snapshot or a patch replaces the object. */
+  /** The final state, which is read as it is used. It and its tables stay up to date, and any other value in it is a frozen copy. */
   get state(): G {
-    return this.#shell.states[0];
+    return this.#final.state as G;
   }
 
   /** The state with the moves that are on their way, to draw. */
   get predicted(): G {
-    return this.#shell.states[Number(this.#ask("call", "predict"))];
+    this.#predict();
+    return this.#predicted.state as G;
+  }
+
+  /** The hash of the final state. It is the same at every peer at the same `position`. */
+  get hash(): string {
+    return this.#read("hash");
+  }
+
+  /** How many rows a table has. It reads none of them. */
+  count(table: string, { predicted = false }: { predicted?: boolean } = {}): number {
+    return this.#read({ count: { field: table, predicted } });
+  }
+
+  /** A page of a table's rows, each with its key. Whole numbers come first, in order, and then the other keys. */
+  rows(table: string, { after, limit, predicted }: { after?: string | number; limit?: number; predicted?: boolean } = {}): [string, any][] {
+    return this.#read({ rows: { field: table, after: after?.toString(), limit, predicted } });
+  }
+
+  /**
+   * News counts as handled once its listeners have returned. A program that handles it later holds the `cursor` that it
+   * has got to, so that the next session can still begin `after` that. Null lets go.
+   */
+  hold(cursor: string | null): void {
+    this.#ask("call", { hold: cursor });
   }
 
   /** Predicts other players' moves too, from when they arrive. */
   showTentative(isWanted = true): void {
     this.#ask("call", { show_tentative: isWanted });
+    this.#isPredictionStale = true;
   }
 
   /** Makes the move of that name. */
   play(name: string, ...args: unknown[]): Promise<Outcome> {
-    const call = adopt([name, ...args]);
-    const fits = [...this.#shell.classes.values()].some((game) => isMove(game, call));
-    if (!fits) throw new TypeError(`no move of this game fits ${JSON.stringify(call)}`);
-    return this.#post({ play: call });
+    const known = [this.#worldsMoves, this.#game?.moves];
+    const fits = known.some((moves) => moves === null || (moves && isMove(moves, name, args))) || !known.some(Boolean);
+    if (!fits) throw new TypeError(`no move of this game fits ${JSON.stringify([name, ...args])}`);
+    return this.playJson([name, ...args]);
+  }
+
+  /** Makes a move of any shape, for rules in Rust. */
+  playJson(move: unknown): Promise<Outcome> {
+    return this.#post({ play: plain([move])[0] });
   }
 
   /** Commits this player to a secret value in the open showdown of that name. */
   commit(name: string, value: unknown = null): void {
-    this.#ask("call", { commit: [name, adopt(value)] });
+    this.#ask("call", { commit: [name, plain(value)] });
   }
 
-  /** Has the whole world play by this game's newest rules, given the path of the owner's key. */
-  activate(ownerKey: string): Promise<Outcome> {
-    return this.#post({ activate: ownerKey });
+  /**
+   * Has the whole world play by the rules in a module, given its path and that of the owner's key. `rescue` is for a game
+   * that is stuck, and gives up all events since then.
+   */
+  activate(ownerKey: string, module: string, { rescue }: { rescue?: boolean } = {}): Promise<Outcome> {
+    if (typeof module !== "string") throw new TypeError("`activate` takes the path of the owner's key, and then that of the built rules");
+    return this.#post({ activate: { owner_key: ownerKey, module, rescue } });
   }
 
   /** Resolves once the condition holds. It is tried now, and after each update. */
@@ -126,12 +191,38 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
 
   #ask(verb: string, request: unknown): any {
     if (this.#ended) throw this.#ended;
-    return this.#call.game(verb, request, this.#shell.obey);
+    return this.#call.game(verb, request);
+  }
+
+  #read(request: unknown): any {
+    if (latest.get(this.peer) !== this) throw this.#ended;
+    return this.#call.game("call", request);
+  }
+
+  #predict(): void {
+    if (!this.#isPredictionStale || this.version === 0) return;
+    this.#predicted.forget(this.#ended ? null : this.#read("predict").entries);
+    this.#isPredictionStale = false;
+  }
+
+  #heed(news: News): void {
+    if (news.type === "changed") this.#final.forget(news.entries);
+    // The words come from a stranger's module.
+    if (news.type === "failed") warn(`a rule failed: ${news.value.replace(/\p{Cc}/gu, " ")}`);
+    if (news.type === "loaded" || news.type === "patched") {
+      for (const view of [this.#final, this.#predicted]) view.forget(null);
+      this.#worldsMoves = this.#read("manifest")?.moves;
+    }
+    if (news.type === "settled") {
+      this.#open.get(news.id)?.resolve(news.outcome);
+      this.#open.delete(news.id);
+    }
   }
 
   #post(request: object): Promise<Outcome> {
     const id = this.#ask("call", request);
     this.unsettled++;
+    this.#isPredictionStale = true;
     const outcome = new Promise<Outcome>((resolve, reject) => this.#open.set(id, { resolve, reject }));
     outcome.catch(() => {}); // a game need not wait for its moves
     return outcome;
@@ -147,12 +238,9 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
         if (!(error instanceof Stopped && internals(this.peer).isEnding)) this.emit("error", error as Error);
         return;
       }
-      ({ position: this.position, time_ms: this.timeMs, is_ready: this.isReady, unsettled: this.unsettled } = update);
-      for (const news of update.news as News[]) {
-        if (news.type !== "settled") continue;
-        this.#open.get(news.id)?.resolve(news.outcome);
-        this.#open.delete(news.id);
-      }
+      ({ position: this.position, time_ms: this.timeMs, is_ready: this.isReady, unsettled: this.unsettled, version: this.version } = update);
+      this.#isPredictionStale = true;
+      for (const news of update.news) this.#heed(news);
       this.#isReporting = true;
       for (const news of update.news) this.#report(news);
       this.#isReporting = false;
@@ -185,7 +273,7 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
     // A listener that quits has not heard the rest of its update, so the next session reports those outcomes again.
     if (this.#isReporting) this.#ask("call", "keep_outcomes");
     this.#ask("close", null);
-    [this.#ended, this.isReady] = [why, false];
+    [this.#ended, this.isReady, this.#isPredictionStale] = [why, false, true];
     for (const waiter of [...this.#open.values(), ...this.#waits.keys()]) waiter.reject(why);
   }
 }
