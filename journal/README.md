@@ -10,6 +10,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
 [90](90-layout.md) has the table, and [the glossary](../docs/glossary.md) has today's words.
 
+**Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
+
 **For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
 
 ## The order and the vote
@@ -787,3 +789,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
 - [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum
+- [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085

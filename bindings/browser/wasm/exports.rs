@@ -1,10 +1,11 @@
-//! What JavaScript can call, and the one function that it supplies.
+//! What JavaScript can call.
 
-#![expect(unsafe_code, reason = "exports need fixed names, and imports a declaration")]
+#![expect(unsafe_code, reason = "exports need fixed names")]
 
 use std::cell::RefCell;
 
 use crate::calls::Tab;
+use crate::engine;
 
 thread_local! {
     static TAB: RefCell<Tab> = RefCell::default();
@@ -12,10 +13,9 @@ thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::default();
 }
 
-#[link(wasm_import_module = "shell")]
-unsafe extern "C" {
-    /// Reads an order, and writes its answer where `reserve` says. Returns false if that is an error.
-    safe fn obey(order: *const u8, bytes: usize) -> bool;
+/// What JavaScript has written where `reserve` said.
+pub fn take_input() -> Vec<u8> {
+    BUFFER.take()
 }
 
 /// Makes room for so many bytes of input.
@@ -28,14 +28,9 @@ extern "C" fn reserve(bytes: usize) -> *mut u8 {
 /// Makes the call whose JSON is the input's first bytes. The answer begins with the lengths of its two parts.
 #[unsafe(no_mangle)]
 extern "C" fn call(json_bytes: usize, now_ms: f64) -> *const u8 {
-    let input = BUFFER.take();
+    let input = take_input();
     let (json, data) = input.split_at(json_bytes);
-    let mut shell = |order: &str| {
-        let (is_done, answer) = (obey(order.as_ptr(), order.len()), BUFFER.take());
-        let answer = String::from_utf8(answer).expect("a TextEncoder wrote it");
-        if is_done { Ok(answer) } else { Err(answer) }
-    };
-    let (json, data) = TAB.with_borrow_mut(|tab| tab.call(now_ms, json, data, &mut shell));
+    let (json, data) = TAB.with_borrow_mut(|tab| tab.call(now_ms, json, data, engine::load));
     BUFFER.set(
         [&json.len().to_le_bytes(), &data.len().to_le_bytes(), json.as_bytes(), &data].concat(),
     );

@@ -375,6 +375,10 @@ export interface Call {
   (request: Record<string, unknown>, extra?: Abortable & { data?: Uint8Array }): Promise<{ ok: any; data: Buffer }>;
   /** A call of the game layer. `crates/game/src/shell` lists them. */
   game(verb: string, request: unknown): any;
+  /** One of those that only reads. It still answers once the session has ended. */
+  read(request: unknown): any;
+  /** Only a page has this, since a member stores a move within its call. */
+  stored?(): Promise<Error | undefined> | undefined;
 }
 
 export function openBridge(): Call {
@@ -385,6 +389,7 @@ export function openBridge(): Call {
     return { ok: unpack(json, request.key), data };
   };
   call.game = (verb, request) => unpack(bridge.game(verb, JSON.stringify(request)));
+  call.read = (request) => call.game("call", request);
   return call;
 }
 

@@ -24,7 +24,7 @@ export type News =
   | { type: "logged" | "unsaved"; value: string }
   | { type: "loaded"; position: number }
   | { type: "waiting"; cause: "joining" | "holding" | "gap" | "desync" | "recovery" | "rules"; value: string }
-  | { type: "ready" };
+  | { type: "ready" | "stored" };
 
 export interface SessionOptions {
   /** A game with topics is played in one. By default that is its client's first, or else the game's. */
@@ -196,7 +196,7 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
 
   #read(request: unknown): any {
     if (latest.get(this.peer) !== this) throw this.#ended;
-    return this.#call.game("call", request);
+    return this.#call.read(request);
   }
 
   #predict(): void {
@@ -224,6 +224,13 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     this.unsettled++;
     this.#isPredictionStale = true;
     const outcome = new Promise<Outcome>((resolve, reject) => this.#open.set(id, { resolve, reject }));
+    // A page's storage answers later, and may have no room.
+    void this.#call.stored?.()?.then((failure) => {
+      this.#isPredictionStale = true;
+      if (!failure) return;
+      this.#open.get(id)?.reject(failure);
+      this.#open.delete(id);
+    });
     outcome.catch(() => {}); // a game need not wait for its moves
     return outcome;
   }
