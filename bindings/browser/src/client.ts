@@ -172,7 +172,14 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   }
 
   #ask(request: unknown): any {
-    return this.#wasm("game", encoder.encode(JSON.stringify(request))).ok;
+    try {
+      return this.#wasm("game", encoder.encode(JSON.stringify(request))).ok;
+    } catch (error) {
+      if (error instanceof Refused) throw error;
+      // The WebAssembly half has trapped, as when a game's state outgrows the page's memory.
+      this.#end(new Stopped(`the client has failed: ${error}`, "panicked"));
+      throw this.#ended;
+    }
   }
 
   #game(verb: string, request: unknown): unknown {

@@ -2,8 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, it } from "node:test";
 
 import * as node from "../../node/dist/src/index.js";
-import { endAll, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
-import { islands, market } from "./market.js";
+import { endAll, moduleOf, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
 
 /** Joins, and keeps each event as a member would print it. */
 async function follow(page, link, options = {}) {
@@ -71,14 +70,14 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
   });
 
   it("a game is played with a member from its snapshot, with a sealed bid, and through a reload", async () => {
-    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
-    const host = new node.Session(await node.Peer.start(options), market(node));
+    const options = { dataDir: newFolder(), host: { game: moduleOf("market"), presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    const host = new node.Session(await node.Peer.start(options));
     try {
       await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
       const link = await host.peer.link();
       const play = (page) =>
         page.evaluate(async (link) => {
-          globalThis.game = new m.Session(await m.Client.join(link), (await import("/market.js")).market(m));
+          globalThis.game = new m.Session(await m.Client.join(link), (await import("/market.js")).default);
           globalThis.news = [];
           await game.on("news", (it) => news.push(it)).until(() => game.isReady && game.unsettled === 0);
           return game.account;
@@ -111,13 +110,13 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
   });
 
   it("a page plays one topic of a game from its section, even one that was saved during a showdown", async () => {
-    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
-    let host = new node.Session(await node.Peer.start(options), islands(node));
+    const options = { dataDir: newFolder(), host: { game: moduleOf("islands"), presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    let host = new node.Session(await node.Peer.start(options));
     try {
       const [link, ann, bob] = [await host.until(() => host.isReady).then(() => host.peer.link()), await chromium.tab(), await chromium.tab()];
       const play = (page, topics) =>
         page.evaluate(async ([link, topics]) => {
-          globalThis.game = new m.Session(await m.Client.join(link, { topics }), (await import("/market.js")).islands(m));
+          globalThis.game = new m.Session(await m.Client.join(link, { topics }), (await import("/islands.js")).default);
           globalThis.news = [];
           await game.on("news", (it) => news.push(it)).until(() => game.isReady);
           return game.account;
@@ -140,7 +139,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       assert.equal(await bob.evaluate(() => news.filter((it) => it.type === "move").length), 3);
 
       host.close();
-      host = new node.Session(host.peer, islands(node), { topic: "south" });
+      host = new node.Session(host.peer, { topic: "south" });
       await host.until(() => host.state.land[0] === buyer);
       assert.deepEqual([host.state.coins[seller], host.state.coins[buyer], host.state.notes.length], [120, 60, 5]);
       for (const page of [ann, bob]) assert.equal(await page.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
@@ -150,21 +149,22 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
     }
   });
 
-  it("a page of one topic is told of a desync if its rules or its state differ, and not otherwise", async () => {
-    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
-    const host = new node.Session(await node.Peer.start(options), islands(node));
+  it("a page of one topic is told of a desync if its engine miscomputes, and not otherwise", async () => {
+    const options = { dataDir: newFolder(), host: { game: moduleOf("islands"), presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    const host = new node.Session(await node.Peer.start(options));
     try {
       const link = await host.until(() => host.isReady).then(() => host.peer.link());
       const play = async (bugs) => {
         const page = await chromium.tab();
         await page.evaluate(async ([link, bugs]) => {
-          class Build extends (await import("/market.js")).islands(m) {
-            claim(ctx, plot) {
-              super.claim(ctx, plot);
-              if (bugs-- > 0) this.coins[ctx.account] += 1;
-            }
-          }
-          [globalThis.game, globalThis.news] = [new m.Session(await m.Client.join(link, { topics: ["south"] }), Build), []];
+          // The host reads 91 where the rules have written 90.
+          const { subarray } = Uint8Array.prototype;
+          Uint8Array.prototype.subarray = function (...range) {
+            const bytes = subarray.apply(this, range);
+            const wrong = new TextDecoder().decode(bytes).indexOf('":90');
+            return wrong >= 0 && bugs-- > 0 ? bytes.with(wrong + 3, bytes[wrong + 3] + 1) : bytes;
+          };
+          [globalThis.game, globalThis.news] = [new m.Session(await m.Client.join(link, { topics: ["south"] })), []];
           await game.on("news", (it) => news.push(it.cause ?? it.type)).until(() => game.isReady);
         }, [link, bugs]);
         return page;

@@ -1,6 +1,6 @@
 // Real daemons and a real Chromium, all on the loopback address.
 
-import { execFile, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -9,17 +9,26 @@ import { tmpdir } from "node:os";
 import { basename, delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 import { chromium } from "playwright-core";
 import { WebSocket, WebSocketServer } from "ws";
 
 const PROGRAM = process.env.MURMURATION ?? "murmuration";
+const PAGE = '<!doctype html><script type="importmap">{ "imports": { "murmuration-client": "/index.js" } }</script>';
 const folder = mkdtempSync(join(tmpdir(), "murmuration-browser-"));
 const endings = [];
 let folders = 0;
 
 export const newFolder = () => join(folder, String(folders++));
+
+/** The path of the module of a file in `rules`. */
+export function moduleOf(name) {
+  const [rules, out] = [fileURLToPath(new URL(`rules/${name}.js`, import.meta.url)), join(folder, `${name}.wasm`)];
+  if (!existsSync(out)) execFileSync(PROGRAM, ["game", "build", rules, "--out", out], { stdio: "pipe" });
+  return out;
+}
 
 export async function endAll() {
   for (const end of endings.splice(0).reverse()) await end();
@@ -81,10 +90,10 @@ export async function proxy() {
 export async function openBrowser() {
   const files = createServer((request, response) => {
     const name = basename(request.url);
-    const file = ["../dist/", "./"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
+    const file = ["../dist/", "./rules/"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
     response.setHeader("content-type", name ? "text/javascript" : "text/html");
     response.setHeader("access-control-allow-origin", "*");
-    response.end(name && file ? readFileSync(file) : "<!doctype html>");
+    response.end(name && file ? readFileSync(file) : PAGE);
   }).listen(0, "127.0.0.1");
   const options = {
     executablePath: process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((it) => join(it, "chromium")).find(existsSync),

@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, it } from "node:test";
 
-import { play } from "./chat.js";
-import { daemon, endAll, newFolder, openBrowser, until } from "./harness.js";
+import { chatHost, play } from "./chat.js";
+import { endAll, newFolder, openBrowser, until } from "./harness.js";
 
 /** Outboxes that release 01a52e50 stored, with the move "one", and with "one", "two" and "three". */
 const OLD = JSON.parse(readFileSync(new URL("outboxes-01a52e50.json", import.meta.url)));
@@ -85,7 +85,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   it("an earlier release's outbox is taken over once, from whichever of its two places is later", async () => {
     const cases = [[[6, OLD.three], [5, OLD.one]], [[5, OLD.one], [6, OLD.three]], [[0, OLD.three]], [undefined, [6, OLD.three]]];
     for (const [local, copy] of cases) {
-      const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+      const [{ printed }, page] = [await chatHost(), await chromium.tab()];
       await play(page, printed.link);
       const [[name]] = (await inDatabase(page, (store) => store.getAllKeys())).filter(Array.isArray);
       await inDatabase(await chromium.load(page), (store) => void store.delete(IDBKeyRange.lowerBound([])));
@@ -105,7 +105,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a storage that the page gives keeps its player and its moves, also from an earlier release", async () => {
-    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link, true);
     await page.evaluate(() => game.peer.close());
     await page.evaluate((it) => sessionStorage.setItem(Object.keys(sessionStorage).find((it) => it.includes("outbox")), it), OLD.one);
@@ -115,7 +115,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a move is neither predicted nor sent until it is stored", async () => {
-    const [host, page, other] = [await daemon("host"), await chromium.tab(), await chromium.tab()];
+    const [host, page, other] = [await chatHost(), await chromium.tab(), await chromium.tab()];
     await Promise.all([page, other].map((it) => play(it, host.printed.link)));
     await stallDatabase(page);
     await page.evaluate(() => void (globalThis.outcome = game.moves.say("held")));
@@ -127,7 +127,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a move that was predicted outlasts a crash of the browser", async () => {
-    const [{ printed }, folder, said] = [await daemon("host"), newFolder(), []];
+    const [{ printed }, folder, said] = [await chatHost(), newFolder(), []];
     for (const text of ["one", "two", "three", "four"]) {
       const { page, kill } = await chromium.lasting(folder);
       assert.deepEqual(await play(page, printed.link), said);
@@ -138,7 +138,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a reload keeps the moves that were made just before it", async () => {
-    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);
     await page.evaluate(() => game.moves.say("sent"));
     await page.evaluate(async () => void (game.moves.say("writing"), await null, game.moves.say("queued"), game.peer.close()));
@@ -148,7 +148,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a move that cannot be stored is refused and never made, and the game goes on", async () => {
-    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);
     const outcomes = await page.evaluate(async () => {
       const [{ commit }, say] = [IDBTransaction.prototype, (text) => game.moves.say(text).then((it) => it.ok, (it) => it.code)];
@@ -164,7 +164,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("the move of a tab that has closed is made by the player's other tabs, however busy they were", async () => {
-    const [{ printed }, context] = [await daemon("host"), await chromium.browser.newContext()];
+    const [{ printed }, context] = [await chatHost(), await chromium.browser.newContext()];
     // As on http://.
     await context.addInitScript(() => delete Navigator.prototype.locks);
     const [closing, ...busy] = await Promise.all([1, 2, 3].map(async () => chromium.load(await context.newPage())));

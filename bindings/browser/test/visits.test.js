@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { cpSync } from "node:fs";
 import { after, before, describe, it } from "node:test";
 
-import { play } from "./chat.js";
+import { chatHost, play } from "./chat.js";
 import { daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
 
 const stop = ({ child }, signal) => (child.kill(signal), once(child, "exit"));
@@ -16,7 +16,7 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
   after(endAll);
 
   it("a game goes back when its host does, and plays on", async () => {
-    const [first, backup, page] = [await daemon("host"), newFolder(), await chromium.tab()];
+    const [first, backup, page] = [await chatHost(), newFolder(), await chromium.tab()];
     await play(page, first.printed.link);
     await page.evaluate(() => game.moves.say("kept"));
     await stop(first, "SIGTERM");

@@ -6,7 +6,8 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
 
-import { type Client, createWorld, type Event, Game, GivenUp, Peer, repair, Session } from "../src/index.js";
+import { type Client, createWorld, type Event, GivenUp, Peer, repair, Session } from "../src/index.js";
+import { Bank, moduleOf } from "./bank.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 const scratch = mkdtempSync(join(tmpdir(), "murmuration-"));
@@ -25,9 +26,9 @@ async function enter(t: TestContext, world: string, dataDir: string, contact?: s
   return peer;
 }
 
-async function newWorld(): Promise<string> {
+async function newWorld(game?: string): Promise<string> {
   const world = join(newFolder(), "world.toml");
-  await createWorld(world, { roundMs: 25 });
+  await createWorld(world, { game, roundMs: 25 });
   return world;
 }
 
@@ -233,7 +234,7 @@ test("a restarted peer that cannot publish refuses a new event", async (t) => {
 
 /** A running peer that has an event which the owner's later recovery gave up. */
 async function overruled(t: TestContext): Promise<Peer> {
-  const [world, annDir, bobDir] = [await newWorld(), newFolder(), newFolder()];
+  const [world, annDir, bobDir] = [await newWorld(moduleOf(Bank)), newFolder(), newFolder()];
   async function restart(dataDir: string, ...contacts: string[]): Promise<Peer> {
     const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", join: contacts });
     t.after(() => peer.stop());
@@ -260,7 +261,7 @@ test("a peer that its session repairs has not stopped", async (t) => {
   const bob = await overruled(t);
   let why: string | undefined;
   const stopped = bob.stopped.then((it) => (why = it));
-  const game = new Session(bob, Game);
+  const game = new Session(bob);
   await game.until(() => game.isReady);
   assert.equal(why, undefined);
   await bob.stop();
@@ -270,7 +271,7 @@ test("a peer that its session repairs has not stopped", async (t) => {
 for (const how of ["stop", Symbol.asyncDispose] as const) {
   test(`a peer stays stopped after ${String(how)} during its session's repair`, async (t) => {
     const bob = await overruled(t);
-    const game = new Session(bob, Game);
+    const game = new Session(bob);
     await new Promise((resolve) => game.on("news", (it) => it.type === "waiting" && it.cause === "recovery" && resolve(bob[how]())));
     await bob.stopped;
     await assert.rejects(game.until(() => game.isReady), { name: "Stopped" });

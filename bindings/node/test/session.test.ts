@@ -1,4 +1,4 @@
-/** The game layer: its state, its check, and sessions on real peers. */
+/** Sessions on real peers. */
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -9,39 +9,13 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
-import { checkDeterminism, type Context, Game, Illegal, Peer, player, Script, Session } from "../src/index.js";
-import { transact, undo, unwrap, wrap } from "../src/state.js";
+import { buildGame, type Context, Game, type News, Peer, Session } from "../src/index.js";
+import { Bank, Bank2, moduleOf } from "./bank.js";
 
-const [listen, ANN] = ["127.0.0.1:0", player("ann")];
+const [listen, BANK] = ["127.0.0.1:0", moduleOf(Bank)];
 const INDEX = new URL("../src/index.js", import.meta.url).href;
-
-class Bank extends Game {
-  static moves = { pay: ["integer"], misbehave: ["string"] };
-  paid: Record<string, number[]> = {};
-  other: unknown = null;
-
-  pay(ctx: Context, coins: number) {
-    (this.paid[ctx.account] ??= []).push(coins);
-  }
-
-  misbehave(ctx: Context, how: string) {
-    this.pay(ctx, 666);
-    ctx.after(5, "ring", [1]);
-    if (how === "illegal") throw new Illegal("no");
-    this.other = eval(how);
-  }
-
-  ring(ctx: Context, token: unknown) {
-    this.other = [ctx.now, token];
-  }
-}
-
-class Bank2 extends Bank {
-  static version = 2;
-  static previous = Bank;
-  patched = true;
-}
 
 function folder(t: TestContext): (name: string) => string {
   const root = mkdtempSync(join(tmpdir(), "murmuration-"));
@@ -49,86 +23,10 @@ function folder(t: TestContext): (name: string) => string {
   return (name) => join(root, name);
 }
 
-const host = (dataDir: string) => Peer.start({ dataDir, listen, host: { roundMs: 20, voters: ["host"] } });
+const host = (dataDir: string, game = BANK) => Peer.start({ dataDir, listen, host: { game, roundMs: 20, voters: ["host"] } });
 const upTo = (length: number) => [...Array(length).keys()];
 const run = (source: string, ...args: string[]) =>
   spawn("node", ["--input-type=module", "--eval", source, "program", ...args], { timeout: 120_000 });
-
-test("the state acts as plain data does, and any rule can be undone", () => {
-  const edits = `d[k]=n;d[k]=[n];delete d[k];(d[k]??=[]).push({});d[k][0][k]=n;l.push([n]);l.pop();l.shift();l.reverse()
-    l.unshift([k],[]);l.splice(n,1,[],[n]);l.length=Math.min(n,l.length);l.sort((a,b)=>a.length-b.length);l[n].push(k)
-    d[k]=l.pop()??0;[l[0],l[1]]=[l[1]??[],l[0]??[]]`.split(/[;\n]/);
-  let seed = 1;
-  const roll = (sides: number) => (seed = (seed * 48271) % 2147483647) % sides;
-  const [plain, state] = [{ d: {}, l: [] }, wrap({ d: {}, l: [] })];
-  for (let turn = 0; turn < 5000; turn++) {
-    const [k, n, before] = [["b", "a", "1", "0"][roll(4)], roll(9), JSON.stringify(state)];
-    const edit = new Function("{d,l}", "k", "n", upTo(1 + roll(4)).map(() => edits[roll(edits.length)]).join(";"));
-    let isKept = roll(3) > 0;
-    try {
-      const changes = transact(() => edit(state, k, n));
-      if (!isKept) undo(changes);
-    } catch {
-      isKept = false;
-    }
-    if (isKept) edit(plain, k, n);
-    else assert.equal(JSON.stringify(state), before, String(edit));
-    assert.deepEqual(unwrap(state), plain, String(edit));
-  }
-});
-
-test("a move that is illegal, malformed or throws changes nothing", () => {
-  const faults = ["illegal", "null.x", "new Map()", "NaN", "this", "this.paid[ctx.account][4e9]=1", "throw 7"];
-  const calls: [string, ...unknown[]][] = [["pay"], ["pay", "1"], ["pay", 0.5], ["ring", 1], ["constructor"]];
-  calls.push(...faults.map((it): [string, string] => ["misbehave", it]));
-  const script = calls.reduce((it, call) => it.play(ANN, ...call), new Script().play(ANN, "pay", 1));
-  const { state, outcomes } = checkDeterminism(Bank, script.wait(100));
-  assert.deepEqual(outcomes.map((it) => it.ok), [true, ...calls.map(() => false)]);
-  assert.deepEqual({ ...state }, { paid: { [ANN]: [1] }, other: null });
-  assert.throws(() => state.paid[ANN].push(2), /only a rule/);
-});
-
-test("a rule that would not run to its end is refused", () => {
-  for (const rule of [async () => {}, function* () {}, async function* () {}]) {
-    for (const name of ["buy", "start", "joined", "left", "migrate", "ring"]) {
-      class Lazy extends Game {
-        static moves = { buy: [] };
-        buy() {}
-        ring() {}
-        start(ctx: Context) {
-          ctx.after(1, "ring");
-        }
-      }
-      Object.assign(Lazy.prototype, { [name]: rule });
-      assert.throws(() => checkDeterminism(Lazy, new Script()), new RegExp(`${name} must run to its end`));
-    }
-  }
-});
-
-test("the check runs timers and patches, and finds planted faults", () => {
-  const odd = "this.paid.__proto__ = this.paid.constructor ?? this.paid[ctx.account]";
-  const script = new Script().wait(10).play(ANN, "misbehave", odd).play(ANN, "pay", 1).activate().wait(5);
-  const expected = `{"other":[15,[1]],"paid":{"${ANN}":[666,1],"__proto__":[666]},"patched":true}`;
-  assert.equal(JSON.stringify(checkDeterminism(Bank2, script).state), expected);
-  for (const fault of ["Math.random()", "Math.floor(Date.now() / 1000)"]) {
-    assert.throws(() => checkDeterminism(Bank, new Script().play(ANN, "misbehave", fault)), /not deterministic/);
-  }
-});
-
-test("a showdown that names its players takes the values of those alone", () => {
-  class Dice extends Game {
-    static moves = { roll: [] };
-    rolled: string[] = [];
-    roll(ctx: Context) {
-      ctx.showdown({ name: "die", commitMs: 4000, revealMs: 4000, players: [ctx.player] }, "done");
-    }
-    done(ctx: Context) {
-      this.rolled = Object.keys(ctx.revealed!.values);
-    }
-  }
-  const script = new Script().play(ANN, "roll").commit(player("bob"), "die", 1).commit(ANN, "die", 2).wait(9000);
-  assert.deepEqual([...checkDeterminism(Dice, script).state.rolled], [ANN]);
-});
 
 describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
   test("each move happens once, although its program is killed", async (t) => {
@@ -136,8 +34,8 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     await using ann = new Session(await host(at("ann")), Bank);
     const options = { dataDir: at("bob"), listen, ticket: await ann.peer.ticket() };
     for (const life of upTo(4)) {
-      const program = `import { Game, Peer, Session } from "${INDEX}";
-        const game = new Session(await Peer.start(${JSON.stringify(options)}), ${Bank});
+      const program = `import { Peer, Session } from "${INDEX}";
+        const game = new Session(await Peer.start(${JSON.stringify(options)}));
         await game.until(() => ${life} === 0 || game.isReady);
         for (let coins = 0; coins < 200; coins++) {
           game.moves.pay(${life} * 200 + coins);
@@ -153,9 +51,9 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
   });
 
   test("a listener that throws stops neither the session nor the other news", async (t) => {
-    const options = { dataDir: folder(t)("ann"), listen, host: { roundMs: 20 } };
-    const program = `import { Game, Peer, Session } from "${INDEX}";
-      const game = new Session(await Peer.start(${JSON.stringify(options)}), ${Bank});
+    const options = { dataDir: folder(t)("ann"), listen, host: { game: BANK, roundMs: 20 } };
+    const program = `import { Peer, Session } from "${INDEX}";
+      const game = new Session(await Peer.start(${JSON.stringify(options)}));
       let uncaught = 0;
       process.on("uncaughtException", () => ++uncaught === 3 && process.exit(0));
       game.on("news", (news) => news.type === "settled" && null.sprite);
@@ -166,8 +64,8 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
 
   test("the outcomes that a listener quits before come in the next session", async (t) => {
     const at = folder(t);
-    const program = `import { Game, Peer, Session } from "${INDEX}";
-      const game = new Session(await Peer.start(${JSON.stringify({ dataDir: at("ann"), listen, host: { roundMs: 20, voters: ["host"] } })}), ${Bank});
+    const program = `import { Peer, Session } from "${INDEX}";
+      const game = new Session(await Peer.start(${JSON.stringify({ dataDir: at("ann"), listen, host: { game: BANK, roundMs: 20, voters: ["host"] } })}));
       for (let coins = 0; coins < 20; coins++) game.moves.pay(coins);
       game.on("news", (news) => news.type === "settled" && process.exit(game.close()));`;
     assert.deepEqual(await once(run(program), "exit"), [0, null]);
@@ -178,11 +76,10 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.deepEqual(heard, upTo(21).map((coins) => ["pay", coins]));
   });
 
-  test("moves are predicted, and a patch stops an old game", async (t) => {
+  test("moves are predicted, and a patch reaches a game that was not updated", async (t) => {
     const at = folder(t);
     await using ann = new Session(await host(at("ann")), Bank2);
     await using bob = new Session(await Peer.start({ dataDir: at("bob"), listen, ticket: await ann.peer.ticket() }), Bank);
-    const ended = once(bob, "error");
     await ann.until(() => ann.isReady);
     await bob.until(() => bob.isReady);
     for (const coins of upTo(50)) {
@@ -194,10 +91,12 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     }
     assert.deepEqual(await ann.moves.misbehave("illegal"), { ok: false, reason: "no" });
     assert.throws(() => ann.play("pay", "much"), TypeError);
-    assert((await ann.activate(at("ann/world.toml.owner-key"))).ok && ann.state.patched);
+    assert.throws(() => bob.play("forgive"), TypeError);
+    assert((await ann.activate(at("ann/world.toml.owner-key"), moduleOf(Bank2))).ok && ann.state.patched);
     assert.deepEqual(ann.predicted, ann.state);
-    assert.match((await ended)[0].message, /update the game/);
-    assert.deepEqual(bob.state.paid, ann.state.paid);
+    await bob.until(() => bob.version === 2);
+    assert((await bob.play("forgive")).ok);
+    assert.deepEqual({ ...bob.state }, { ...ann.state });
   });
 
   test("each topic has its own state and outbox, and one activation patches all", async (t) => {
@@ -206,30 +105,28 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     }
     class Banks2 extends Banks {
       static version = 2;
-      static previous: typeof Banks | undefined = Banks;
       patched = true;
     }
     const at = folder(t);
-    await using peer = await host(at("ann"));
+    await using peer = await host(at("ann"), moduleOf(Banks));
     assert.throws(() => new Session(peer, Bank, { topic: "7" }), /not among/);
     const first = new Session(peer, Banks2, { topic: "7" });
     first.moves.pay(7);
     first.close();
     const second = new Session(peer, Banks2);
     await second.moves.pay(0);
-    assert((await second.activate(at("ann/world.toml.owner-key"))).ok);
+    assert((await second.activate(at("ann/world.toml.owner-key"), moduleOf(Banks2))).ok);
     assert.deepEqual(second.state.paid, { [second.account]: [0] });
     second.close();
-    Banks2.previous = undefined;
     const third = new Session(peer, Banks2, { topic: "7" });
-    await third.until(() => third.isReady && third.unsettled === 0);
+    await third.until(() => third.isReady && third.unsettled === 0 && third.version === 2);
     assert.deepEqual([third.state.paid, third.state.patched], [{ [third.account]: [7] }, true]);
     third.close();
   });
 
   test("another player's move shows before it is final", async (t) => {
     const at = folder(t);
-    await using ann = new Session(await Peer.start({ dataDir: at("ann"), listen, host: { voters: ["host"] } }), Bank);
+    await using ann = new Session(await Peer.start({ dataDir: at("ann"), listen, host: { game: BANK, voters: ["host"] } }), Bank);
     await using bob = new Session(await Peer.start({ dataDir: at("bob"), listen, ticket: await ann.peer.ticket() }), Bank);
     ann.showTentative();
     while (ann.predicted.paid[bob.account]?.length === ann.state.paid[bob.account]?.length) {
@@ -239,11 +136,94 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     await ann.until(() => ann.predicted.paid[bob.account]?.length === ann.state.paid[bob.account]?.length);
   });
 
+  test("the state acts as read-only plain data, from before it is loaded until after the session", async (t) => {
+    await using game = new Session(await host(folder(t)("ann")), Bank);
+    assert.deepEqual({ ...game.state }, { paid: {}, other: null });
+    await game.moves.misbehave("for (const key of ['__proto__', 10, -1, 9]) this.paid[key] = [1]; ({ ['__proto__']: { a: [] } })");
+    await game.until(() => Array.isArray(game.state.other));
+    await game.moves.misbehave("this.bag = { ['__proto__']: { a: [] } }; 0");
+    const paid = { [game.account]: [666, 666], ["__proto__"]: [1], 9: [1], 10: [1], "-1": [1] };
+    const [{ state }, bag] = [game as Session, { ["__proto__"]: { a: [] } }];
+    assert.deepEqual([state.paid, state.bag, Object.keys(state)], [paid, bag, ["bag", "other", "paid"]]);
+    assert.deepEqual(JSON.parse(JSON.stringify(state)).paid, paid);
+    assert.match(inspect(state, { breakLength: Infinity }), /^Bank { bag: { \['__proto__'\]: .* paid: { '9': \[ 1 \], '10'/);
+    assert.deepEqual([state.paid.constructor, "toString" in state.paid, state.bag.constructor, state.paid["\ud800"]], [undefined, false, undefined, undefined]);
+    assert.deepEqual([state.total(game.account), state instanceof Bank, game.count("paid")], [1332, true, 5]);
+    assert.deepEqual(game.rows("paid", { after: -1, limit: 2 }), [["9", [1]], ["10", [1]]]);
+    const changes = ["it.other = 1", "delete it.bag", "it.paid.a = 1", "it.paid[9].push(1)", "it.bag.__proto__.a[0] = 1"];
+    for (const change of changes) assert.throws(() => new Function("it", change)(state), /only a rule/);
+    game.close();
+    await game.peer.stop();
+    assert.deepEqual([state.paid[game.account], game.predicted.paid[9]], [[666, 666], [1]]);
+  });
+
+  test("views that are held, and a copy that follows `changed`, stay equal to the state under random moves", async (t) => {
+    class Edits extends Game {
+      static moves = { set: ["string", "any", "any"] };
+      static tables = ["t"];
+      t = {};
+      set(_: Context, field: string, row: string | null, value: unknown) {
+        const [holder, key] = row === null ? [this as any, field] : [this.t, row];
+        if (value === null) delete holder[key];
+        else holder[key] = value;
+      }
+    }
+    await using game = new Session(await host(folder(t)("ann"), moduleOf(Edits)));
+    const [model, copy]: any[] = [{ t: {} }, { t: {} }];
+    const edit = (it: any, field: string, row: string | null | undefined, value: unknown) => {
+      const [holder, key] = row == null ? [it, field] : [it.t, row];
+      if (value == null) delete holder[key];
+      else holder[key] = JSON.parse(JSON.stringify(value));
+    };
+    game.on("news", (news) => {
+      for (const [field, row] of news.type === "changed" ? news.entries : []) {
+        edit(copy, field, row, row === undefined ? game.state[field] : game.state[field][row]);
+      }
+    });
+    await game.until(() => game.isReady);
+    const [final, predicted] = [game.state, game.predicted];
+    const tables = [final.t, predicted.t];
+    let seed = 1;
+    const roll = (sides: number) => (seed = (seed * 48271) % 2147483647) % sides;
+    for (const _ of upTo(40)) {
+      for (const _ of upTo(1 + roll(5))) {
+        const value = [null, roll(9), { a: [roll(9)] }][roll(3)];
+        const many = Object.fromEntries(upTo([0, 3, 1000, 1001][roll(4)]).map((it) => [it, 0]));
+        const args = [["t", String(roll(6)), value], ["t", "k" + roll(3), value], ["f" + roll(3), null, value], ["t", null, many]][roll(7) % 4];
+        edit(model, ...(args as [string, string | null, unknown]));
+        game.moves.set(...args);
+        const row = roll(6);
+        assert.deepEqual(tables[1][row], model.t[row]);
+        if (roll(2)) assert.deepEqual(predicted, model);
+      }
+      await game.until(() => game.unsettled === 0);
+      assert.deepEqual([final, predicted, copy, ...tables], [model, model, model, model.t, model.t]);
+    }
+  });
+
+  test("a session that begins after a cursor gives exactly the news after it", async (t) => {
+    await using peer = await host(folder(t)("ann"));
+    const moves: Extract<News, { type: "move" }>[] = [];
+    const first = new Session(peer).on("news", (news) => {
+      if (news.type === "move" && moves.push(news) === 10) first.hold(news.cursor);
+    });
+    await Promise.all(upTo(1200).map((coins) => first.moves.pay(coins)));
+    first.close();
+    const again: typeof moves = [];
+    const second = new Session(peer, { after: moves[9].cursor }).on("news", (news) => news.type === "move" && again.push(news));
+    assert.throws(() => first.count("paid"), { name: "Stopped" });
+    await second.until(() => second.isReady);
+    assert.deepEqual(again, moves.slice(10));
+    second.close();
+  });
+
   test("two programs play the market, which is little but its rules", async (t) => {
-    const glue = readFileSync("examples/market.ts", "utf8").replace(/class Market.*?\n}\n/s, "");
-    assert(glue.split("\n").filter((line) => line).length <= 20);
-    const built = readFileSync("dist/examples/market.js", "utf8").replace("../src/index.js", INDEX);
-    const [at, source] = [folder(t), built.replaceAll("{ dataDir,", `{ dataDir, listen: "${listen}",`)];
+    const at = folder(t);
+    const source = readFileSync("dist/examples/market.js", "utf8")
+      .replace('"market.wasm"', JSON.stringify(buildGame("examples/market-rules.ts", at("market.wasm"))))
+      .replace("./market-rules.js", "./dist/examples/market-rules.js")
+      .replaceAll("{ dataDir,", `{ dataDir, listen: "${listen}",`);
+    assert(readFileSync("examples/market.ts", "utf8").split("\n").filter((line) => line).length <= 22);
     const start = (...args: string[]) => {
       const program = run(source, ...args);
       const lines = createInterface(program.stdout)[Symbol.asyncIterator]();
