@@ -3,7 +3,7 @@
 
 import { parseArgs } from "node:util";
 
-import { buildGame } from "./script.js";
+import { buildGame } from "./check.js";
 
 try {
   const { positionals, values } = parseArgs({ allowPositionals: true, strict: false, options: { out: { type: "string" } } });

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { type Context, Game, player, runScript, Script } from "../src/index.js";
+import { checkDeterminism, type Context, Game, player, Script } from "../src/index.js";
 import { Bank, Bank2, moduleOf } from "./bank.js";
 
 const [ANN, BANK] = [player("ann"), moduleOf(Bank)];
@@ -17,7 +17,7 @@ test("a move that is illegal, malformed or throws changes nothing", () => {
   const calls: [string, ...unknown[]][] = [["pay"], ["pay", "1"], ["pay", 0.5], ["ring", 1], ["constructor"]];
   calls.push(...faults.map((it): [string, string] => ["misbehave", it]));
   const script = calls.reduce((it, call) => it.play(ANN, ...call).wait(10_000), new Script().play(ANN, "pay", 1));
-  const { state, outcomes } = runScript<Bank>(BANK, script);
+  const { state, outcomes } = checkDeterminism<Bank>(BANK, script);
   assert.deepEqual(outcomes.map((it) => it.ok), [true, ...calls.map(() => false)]);
   assert.deepEqual(state, { paid: { [ANN]: [1] }, other: null });
   assert.match(outcomes.at(-2)!.reason!, /steps at rules-0.js:\d+/);
@@ -27,10 +27,10 @@ test("a move that is illegal, malformed or throws changes nothing", () => {
 test("a script runs timers and patches", () => {
   const odd = "this.paid.__proto__ = this.paid['constructor'] ?? this.paid[ctx.account]";
   const script = new Script().wait(10).play(ANN, "misbehave", odd).play(ANN, "pay", 1).activate(moduleOf(Bank2)).wait(5);
-  const { state, digest } = runScript(BANK, script);
+  const { state, digest } = checkDeterminism(BANK, script);
   assert.deepEqual(state, { other: [15, [1]], paid: { [ANN]: [666, 1], ["__proto__"]: [666] }, patched: true });
-  assert.equal(runScript(BANK, script).digest, digest);
-  assert.notEqual(runScript(BANK, script.play(ANN, "forgive")).digest, digest);
+  assert.equal(checkDeterminism(BANK, script).digest, digest);
+  assert.notEqual(checkDeterminism(BANK, script.play(ANN, "forgive")).digest, digest);
 });
 
 test("a showdown that names its players takes the values of those alone", () => {
@@ -45,7 +45,7 @@ test("a showdown that names its players takes the values of those alone", () => 
     }
   }
   const script = new Script().play(ANN, "roll").commit(player("bob"), "die", 1).commit(ANN, "die", 2).wait(9000);
-  assert.deepEqual(runScript(moduleOf(Dice), script).state.rolled, [ANN]);
+  assert.deepEqual(checkDeterminism(moduleOf(Dice), script).state.rolled, [ANN]);
 });
 
 test("the package's command builds rules, and keeps the last module if they have a mistake", (t) => {

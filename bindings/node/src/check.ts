@@ -22,7 +22,7 @@ export function buildGame(rules: string, out = rules.replace(/(\.\w+)?$/, ".wasm
   try {
     mkdirSync(dirname(out), { recursive: true });
     writeFileSync(trial, built);
-    runScript(trial, new Script());
+    checkDeterminism(trial, new Script());
     renameSync(trial, out);
   } finally {
     rmSync(trial, { force: true });
@@ -75,7 +75,7 @@ export class Script {
 }
 
 /** How a script has ended. */
-export interface Played<G> {
+export interface Checked<G> {
   /** The last state, as plain data. */
   state: G;
   /** What became of each move. */
@@ -87,6 +87,7 @@ export interface Played<G> {
 }
 
 /** Plays a script on the module at that path, just as every peer would. */
-export function runScript<G = any>(module: string, script: Script, { topic }: { topic?: string } = {}): Played<G> {
+export function checkDeterminism<G = any>(module: string, script: Script, { topic }: { topic?: string } = {}): Checked<G> {
+  if (typeof module !== "string") throw new TypeError("`checkDeterminism` takes the path of a module, as `buildGame` returns it");
   return openBridge().game("script", { module, topic, steps: script });
 }
