@@ -25,9 +25,13 @@ static bool cannot_hold(Encoder *encoder, const char *what, const char *name) {
     return false;
 }
 
+static bool is_plain_text(JSString *text) { return !text->is_wide_char && plain_bytes(str8(text), text->len) == text->len; }
+
 static void encode_string(JSString *text) {
     append_byte('"');
-    for (int at = 0; at < text->len;) {
+    int at = text->is_wide_char ? 0 : plain_bytes(str8(text), text->len);
+    append(str8(text), at);
+    while (at < text->len) {
         enum { RUN = 256, LONGEST_ESCAPE = 6 };
         char *out = reserve(RUN * LONGEST_ESCAPE + 1);
         for (int end = min_int(at + RUN, text->len); at < end;) {
@@ -66,8 +70,16 @@ static int compare_keys(const void *left, const void *right, void *unused) {
     return js_string_compare(js->rt->atom_array[a], js->rt->atom_array[b]);
 }
 
+// For an ordinary object this is only a quicker way.
 static bool list_keys(JSValueConst object, JSPropertyEnum **keys, uint32_t *count) {
-    return JS_GetOwnPropertyNames(js, keys, count, object, JS_GPN_STRING_MASK | JS_GPN_SYMBOL_MASK | JS_GPN_ENUM_ONLY) == 0;
+    if (JS_VALUE_GET_OBJ(object)->is_exotic) return JS_GetOwnPropertyNames(js, keys, count, object, JS_GPN_STRING_MASK) == 0;
+    JSShape *shape = JS_VALUE_GET_OBJ(object)->shape;
+    *keys = js_malloc(js, (shape->prop_count + 1) * sizeof **keys);
+    *count = 0;
+    for (JSShapeProperty *it = get_shape_prop(shape), *end = it + shape->prop_count; it < end; it++) {
+        if (it->atom && it->flags & JS_PROP_ENUMERABLE) (*keys)[(*count)++].atom = JS_DupAtom(js, it->atom);
+    }
+    return true;
 }
 
 static bool encode(Encoder *encoder, JSValueConst value);
@@ -104,6 +116,13 @@ static bool encode_array(Encoder *encoder, JSValueConst array) {
     return true;
 }
 
+static void encode_key(JSAtom key) {
+    if (!__JS_AtomIsTaggedInt(key)) return encode_string(js->rt->atom_array[key]);
+    append_byte('"');
+    scratch.length += u32toa(reserve(12), __JS_AtomToUInt32(key));
+    append_byte('"');
+}
+
 static bool encode_object(Encoder *encoder, JSValueConst object) {
     JSPropertyEnum *keys;
     uint32_t count;
@@ -120,9 +139,7 @@ static bool encode_object(Encoder *encoder, JSValueConst object) {
         if (JS_IsUndefined(value)) continue;
         if (!is_first) append_byte(',');
         is_first = false;
-        JSValue name = JS_AtomToString(js, keys[it].atom);
-        encode_string(JS_VALUE_GET_STRING(name));
-        JS_FreeValue(js, name);
+        encode_key(keys[it].atom);
         append_byte(':');
         is_done = encode_member(encoder, keys[it].atom, value);
     }
@@ -149,6 +166,7 @@ static bool encode(Encoder *encoder, JSValueConst value) {
     case JS_TAG_NULL:
         return encode_as_text(value, false), true;
     case JS_TAG_STRING:
+        return encode_string(JS_VALUE_GET_STRING(value)), true;
     case JS_TAG_STRING_ROPE:
         return encode_as_text(value, true), true;
     case JS_TAG_UNDEFINED:

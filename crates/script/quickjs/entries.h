@@ -8,7 +8,7 @@ typedef struct Entries Entries;
 typedef struct {
     JSAtom key;
     // What the host has, unless `length` is -1.
-    const char *stored;
+    char *stored;
     int length;
     // It is uninitialized until it is parsed, and undefined if there is none.
     JSValue value;
@@ -43,6 +43,7 @@ static Entries *entries_of(JSValueConst object) { return JS_VALUE_GET_OBJ(object
 static bool append_name(JSAtom name) {
     if (__JS_AtomIsTaggedInt(name)) return scratch.length += u32toa(reserve(12), __JS_AtomToUInt32(name)), true;
     JSString *text = js->rt->atom_array[name];
+    if (is_plain_text(text)) return append(str8(text), text->len), true;
     uint8_t *out = (uint8_t *)reserve(3 * text->len);
     for (int at = 0; at < text->len;) {
         int point = text->is_wide_char ? string_getc(text, &at) : str8(text)[at++];
@@ -101,11 +102,7 @@ static int get_entry(JSContext *js, JSPropertyDescriptor *found, JSValueConst ob
     Entry *entry = touch(entries_of(object), key);
     if (JS_IsUndefined(entry->value)) return false;
     if (!found) return true;
-    if (JS_IsUninitialized(entry->value)) {
-        JSValue value = JS_ParseJSON(js, entry->stored, entry->length, "JSON");
-        if (JS_IsException(value)) return -1;
-        entry->value = value;
-    }
+    if (JS_IsUninitialized(entry->value)) entry->value = decode(entry->stored);
     *found = (JSPropertyDescriptor){JS_PROP_C_W_E, js_dup(entry->value), JS_UNDEFINED, JS_UNDEFINED};
     return true;
 }
@@ -160,7 +157,7 @@ static JSValue row_names(JSAtom table) {
 static int list_entries(JSContext *js, JSPropertyEnum **keys, uint32_t *count, JSValueConst object) {
     Entries *all = entries_of(object);
     share_keys(all);
-    JSValue names = all->table ? row_names(all->table) : parse_received(RECEIVE(host_fields(at, room))), *each;
+    JSValue names = all->table ? row_names(all->table) : (RECEIVE(host_fields(at, room)), decode(reserve(0))), *each;
     if (!js_get_fast_array(js, names, &each, count)) return -1;
     *keys = js_mallocz(js, (*count + 1) * sizeof **keys);
     for (uint32_t it = 0; it < *count; it++) (*keys)[it].atom = JS_ValueToAtom(js, each[it]);

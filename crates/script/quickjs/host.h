@@ -65,5 +65,3 @@ static void append_text(const char *text) { append(text, strlen(text)); }
         if (length >= 0) at[length] = 0;                  \
         length;                                           \
     })
-
-static JSValue parse_received(int length) { return JS_ParseJSON(js, reserve(0), length, "JSON"); }

@@ -15,6 +15,7 @@ enum { MAX_KEY_BYTES = 1024 };
 
 #include "host.h"
 
+#include "decode.h"
 #include "encode.h"
 #include "entries.h"
 #include "sources.h"
@@ -123,7 +124,7 @@ EXPORT(init) void init(void) {
 }
 
 EXPORT(rule) void rule(void) {
-    JSValue input = parse_received(RECEIVE(host_input(at, room))), *arguments;
+    JSValue input = (RECEIVE(host_input(at, room)), decode(reserve(0))), *arguments;
     uint32_t count;
     if (!js_get_fast_array(js, input, &arguments, &count) || JS_IsException(JS_Call(js, play, JS_UNDEFINED, count, arguments))) {
         fail(JS_GetException(js));

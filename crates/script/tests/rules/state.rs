@@ -51,6 +51,39 @@ fn a_value_is_stored_in_one_form_and_comes_back() {
 }
 
 #[test]
+fn any_json_that_a_player_sends_is_read_as_json_parse_reads_it() {
+    const TOKENS: &str = r#"0 -0 7 -7 2147483648 999999999999999 9007199254740993 1.5 1e3 -1E-3 1e+2 true false null "" "0" "7" "07"
+        "plain~text,over]eight}bytes" "é" "\"" "\\" "ends\\" "a\u0000\n\/" "\ud83d\ude00😀" "\ud800" "__proto__" "4294967295""#;
+    fn generate(rng: &mut fastrand::Rng, depth: usize) -> String {
+        let token = |rng: &mut fastrand::Rng, start| {
+            let fit = TOKENS.split_whitespace().filter(|it| it.starts_with(start));
+            rng.choice(Vec::from_iter(fit)).unwrap()
+        };
+        let space = *rng.choice(&["", "", " ", "\r\n\t"]).unwrap();
+        let (kind, count) = (rng.usize(..depth.min(2) + 1), rng.usize(..5));
+        let members = Vec::from_iter((0..count * kind.min(1)).map(|_| {
+            let key = if kind == 2 {
+                format!("{space}{}{space}:", token(rng, "\""))
+            } else {
+                String::new()
+            };
+            key + &generate(rng, depth - 1)
+        }));
+        let [open, close] = [[token(rng, ""), ""], ["[", "]"], ["{", "}"]][kind];
+        format!("{space}{open}{space}{}{close}{space}", members.join(","))
+    }
+    let mut game = Playing::evaluating();
+    for seed in 0..2000 {
+        let json = generate(&mut fastrand::Rng::with_seed(seed), 4);
+        let code =
+            format!("ctx.tell(JSON.stringify(a) === JSON.stringify(JSON.parse({})))", json!(json));
+        let input = format!(r#"["move",["act",{},{json}],"","",0,0,null,null]"#, json!(code));
+        let ran = game.instance.run(&mut game.state, input.as_bytes(), Limits::RULE).unwrap();
+        assert_eq!(Vec::from_iter(ran.told.iter().map(|it| it.get())), ["true"], "{json}");
+    }
+}
+
+#[test]
 fn a_rule_pays_only_for_what_it_touches_and_writes_only_what_it_changes() {
     let mut game = Playing::evaluating();
     let rule = json!(["act", "this.t[7] = { n: 1 }; this.d.n = 1", null]);

@@ -27,7 +27,7 @@ pub fn class(members: &str) -> Result<Module, String> {
 }
 
 pub struct Playing {
-    instance: Instance,
+    pub instance: Instance,
     pub state: State,
 }
 
