@@ -60,7 +60,7 @@ static bool append_key(JSAtom table, JSAtom name) {
     int start = scratch.length;
     if (is_symbol(name)) return false;
     if (table) append_name(table), append_byte(0);
-    if (!append_name(name) || scratch.length - start > MAX_KEY_BYTES) return false;
+    if (!append_name(name)) return false;
     return table || (scratch.length > start && !memchr(scratch.bytes + start, 0, scratch.length - start));
 }
 
@@ -181,7 +181,7 @@ static bool queue(JSAtom table, JSAtom key, JSValueConst value, const char *stor
     append(&(Write){0}, sizeof(Write));
     if (!append_key(table, key)) {
         char name[ATOM_GET_STR_BUF_SIZE];
-        JS_ThrowTypeError(js, "\"%s\" cannot name a %s, which takes well-formed text of up to %d bytes", JS_AtomGetStr(js, name, sizeof name, key), table ? "row" : "field", MAX_KEY_BYTES);
+        JS_ThrowTypeError(js, "\"%s\" cannot name a %s; use well-formed text", JS_AtomGetStr(js, name, sizeof name, key), table ? "row" : "field");
         return false;
     }
     int value_start = scratch.length;

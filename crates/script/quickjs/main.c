@@ -1,17 +1,15 @@
 // QuickJS as a module of rules. `init` runs the game's files, and `rule` calls the function that the prelude has given to `serve`.
 //
-// It includes QuickJS's own source, to read its call frames and its strings. `build` adds the calls of these three hooks to that.
+// It includes QuickJS's own source, to read its call frames and its strings. `build` adds the calls of these hooks to that.
 
 #include "quickjs.h"
 
 static void note_throw(JSValueConst value);
+static void note_syntax_error(const char *file, int line, int column);
 static JSValue get_computed(JSValueConst object, JSValue key);
 static int has_computed(JSValueConst object, JSAtom key);
 
 #include "quickjs.c"
-
-// The host takes no longer key.
-enum { MAX_KEY_BYTES = 1024 };
 
 #include "host.h"
 

@@ -57,8 +57,10 @@ static JSModuleDef *load_source(JSContext *js, const char *name, void *unused) {
 
 typedef struct {
     const Source *source;
+    // An offset of a function's bytecode, or else a line and a column of the code.
     JSFunctionBytecode *function;
     uint32_t offset;
+    int line, column;
 } Place;
 
 // The innermost call in one of the game's own files, which are those with mappings.
@@ -78,7 +80,7 @@ static Place current_place(void) {
 static const char *describe(Place place) {
     static char words[256];
     if (!place.source) return "";
-    int column, line = find_line_num(js, place.function, place.offset, &column);
+    int column = place.column, line = place.function ? find_line_num(js, place.function, place.offset, &column) : place.line;
     const Mapping *all = place.source->mappings;
     uint32_t low = 0, high = place.source->mapping_count;
     while (high - low > 1) {
@@ -99,4 +101,11 @@ static void note_throw(JSValueConst value) {
     JS_FreeValue(js, thrown);
     thrown = js_dup(value);
     thrown_from = current_place();
+}
+
+// The builder takes some syntax that QuickJS lacks.
+static void note_syntax_error(const char *file, int line, int column) {
+    for (const Source *it = sources; it < sources + source_count; it++) {
+        if (it->mapping_count && !strcmp(it->name, file)) thrown_from = (Place){it, .line = line, .column = column};
+    }
 }

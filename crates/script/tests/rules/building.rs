@@ -63,6 +63,7 @@ fn a_mistake_is_named_with_its_file_and_line() {
         ("import { Session } from 'murmuration-peer'; Session;", "a file of its own"),
         ("import { absent } from './game.js'; absent;", "absent"),
         ("import('./game.js');", "`import()`"),
+        ("class Marked { @first act() {} }", "SyntaxError"),
         ("const fs = require('fs');", "require is not defined"),
         ("const seed = Math.random();", "ctx.showdown"),
     ] {

@@ -117,7 +117,7 @@ fn what_rules_lack_says_what_to_use() {
         ("this.t = []", "t is a table"),
         ("delete this.t", "t is a table"),
         ("this.t['\\ud800'] = 1", "cannot name a row"),
-        ("this.t['k'.repeat(2000)] = 1", "cannot name a row"),
+        ("this.t['k'.repeat(2000)] = 1", "longer than 1024 bytes"),
         ("this['a\\0b'] = 1", "cannot name a field"),
         ("throw a", "it threw no Error"),
     ] {
