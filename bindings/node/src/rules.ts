@@ -65,19 +65,6 @@ export interface Context {
   tell(news: unknown): void;
 }
 
-const TYPES: Record<string, (it: unknown) => boolean> = {
-  integer: Number.isSafeInteger,
-  number: Number.isFinite,
-  string: (it) => typeof it === "string",
-  boolean: (it) => typeof it === "boolean",
-};
-
-/** Whether the arguments fit one of these moves. A type that is not known here is left to the rules. */
-export function isMove(moves: GameClass["moves"], name: string, args: unknown[]): boolean {
-  const types = Object.hasOwn(moves, name) && moves[name];
-  return Array.isArray(types) && args.length === types.length && types.every((type, at) => !Object.hasOwn(TYPES, type) || TYPES[type](args[at]));
-}
-
 /** Gives the value back, or throws if JSON would not. */
 export function plain<T>(value: T): T {
   JSON.stringify(value, function (this: any, key: string): unknown {

@@ -1,7 +1,7 @@
 /** A game on a peer. */
 
 import { type Call, EventEmitter, firstTopic, internals, type Peer, Refused, soon, Stopped, warn } from "./platform.js";
-import { type Context, type Game, type GameClass, isMove, plain } from "./rules.js";
+import { type Context, type Game, type GameClass, plain } from "./rules.js";
 import { type Entry, View } from "./view.js";
 
 /** What became of a move. `ok` is null if that is no longer known, as after restoring a backup of the folder. */
@@ -65,11 +65,8 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
   unsettled: number;
   /** The version of the rules that the state is of. It is 0 until the first `loaded` news. */
   version = 0;
-  readonly #game?: GameClass<G>;
   readonly #final: View;
   readonly #predicted: View;
-  /** The moves of the world's rules, if their language lists them. */
-  #worldsMoves?: GameClass["moves"] | null;
   #isPredictionStale = true;
   readonly #call: Call;
   readonly #open = new Map<number, Waiter<Outcome>>();
@@ -86,17 +83,17 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     options: SessionOptions = {},
   ) {
     super();
-    if (typeof gameOrOptions === "function") this.#game = gameOrOptions;
-    else options = gameOrOptions ?? options;
-    const { topic = firstTopic(peer) ?? this.#game?.topics[0], after } = options;
-    if (topic !== undefined && this.#game?.topics.includes(topic) === false) {
+    const game = typeof gameOrOptions === "function" ? gameOrOptions : undefined;
+    if (typeof gameOrOptions === "object") options = gameOrOptions;
+    const { topic = firstTopic(peer) ?? game?.topics[0], after } = options;
+    if (topic !== undefined && game?.topics.includes(topic) === false) {
       throw new Refused("bad_request", `${JSON.stringify(topic)} is not among this game's \`topics\``);
     }
-    const blank = this.#game ? new this.#game() : {};
+    const blank = game ? new game() : {};
     this.#call = internals(peer).call;
     this.#final = new View((verb, request) => this.#read({ [verb]: request }), blank);
     this.#predicted = new View((verb, request) => this.#read({ [verb]: { ...request, predicted: true } }), blank, () => this.#predict());
-    const named = Object.fromEntries(Object.keys(this.#game?.moves ?? {}).map((name) => [name, this.play.bind(this, name)]));
+    const named = Object.fromEntries(Object.keys(game?.moves ?? {}).map((name) => [name, this.play.bind(this, name)]));
     // A patch may add moves. What `await` and JSON look for is none.
     const isName = (name: string | symbol): name is string => typeof name === "string" && name !== "then" && name !== "toJSON";
     this.moves = new Proxy(named, { get: (_, name) => (isName(name) ? this.play.bind(this, name) : undefined) }) as Moves<G>;
@@ -145,17 +142,18 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     this.#isPredictionStale = true;
   }
 
-  /** Makes the move of that name. */
+  /** Makes the move of that name. Once the rules are loaded, it throws if none of their moves fits. */
   play(name: string, ...args: unknown[]): Promise<Outcome> {
-    const known = [this.#worldsMoves, this.#game?.moves];
-    const fits = known.some((moves) => moves === null || (moves && isMove(moves, name, args))) || !known.some(Boolean);
-    if (!fits) throw new TypeError(`no move of this game fits ${JSON.stringify([name, ...args])}`);
     return this.playJson([name, ...args]);
   }
 
   /** Makes a move of any shape, for rules in Rust. */
   playJson(move: unknown): Promise<Outcome> {
-    return this.#post({ play: plain([move])[0] });
+    try {
+      return this.#post({ play: plain([move])[0] });
+    } catch (error) {
+      throw error instanceof Refused && error.message.startsWith("no move") ? new TypeError(error.message) : error;
+    }
   }
 
   /** Commits this player to a secret value in the open showdown of that name. */
@@ -209,10 +207,7 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     if (news.type === "changed") this.#final.forget(news.entries);
     // The words come from a stranger's module.
     if (news.type === "failed") warn(`a rule failed: ${news.value.replace(/\p{Cc}/gu, " ")}`);
-    if (news.type === "loaded" || news.type === "patched") {
-      for (const view of [this.#final, this.#predicted]) view.forget(null);
-      this.#worldsMoves = this.#read("manifest")?.moves;
-    }
+    if (news.type === "loaded" || news.type === "patched") for (const view of [this.#final, this.#predicted]) view.forget(null);
     if (news.type === "settled") {
       this.#open.get(news.id)?.resolve(news.outcome);
       this.#open.delete(news.id);

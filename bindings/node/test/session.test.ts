@@ -101,7 +101,7 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
 
   test("each topic has its own state and outbox, and one activation patches all", async (t) => {
     class Banks extends Bank {
-      static topics = upTo(1024).map(String);
+      static topics = [...Array(1024).keys()].map(String);
     }
     class Banks2 extends Banks {
       static version = 2;
