@@ -87,13 +87,7 @@ fn secret(data: &[u8]) -> Result<([u8; 32], &[u8]), Problem> {
 
 impl Tab {
     /// Returns `{"ok": ...}` or `{"error": CODE, "message": ...}`, and the bytes that this points into.
-    pub fn call(
-        &mut self,
-        now_ms: f64,
-        json: &[u8],
-        data: &[u8],
-        load: Load,
-    ) -> (String, Vec<u8>) {
+    pub fn call(&mut self, now_ms: f64, json: &[u8], data: &[u8], load: Load) -> (String, Vec<u8>) {
         let (now, mut blobs) = (Time((now_ms * 1e3) as u64), Blobs::default());
         let answer = serde_json::from_slice(json).map_err(bad_request).and_then(|call| {
             match (call, &mut self.0) {

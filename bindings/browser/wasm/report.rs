@@ -65,7 +65,7 @@ impl From<GameError> for Problem {
     fn from(why: GameError) -> Self {
         let error = match why {
             GameError::Client(ended) => return ended.into(),
-            GameError::NeedsUpdate { .. } | GameError::NeedsOlderRules(_) => "other_rules",
+            GameError::NewsLost(_) => "unknown_history",
             GameError::TooLarge => "too_large",
             GameError::OutboxFull => "busy",
             GameError::Disk(_) => "disk",
