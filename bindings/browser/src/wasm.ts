@@ -1,19 +1,20 @@
 /** Calls into the WebAssembly half. `wasm/calls.rs` lists them. */
 
+import { type Answer, engine } from "./engine.js";
 import { errorOf } from "./errors.js";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 export type Span = [start: number, end: number];
-export type Obey = (order: string) => string;
 
 export interface Wasm {
-  (call: unknown, data?: Uint8Array, obey?: Obey): { ok: any; bytes(span: Span): Bytes };
+  (call: unknown, data?: Uint8Array): { ok: any; bytes(span: Span): Bytes };
 }
 
 interface Exports {
   memory: WebAssembly.Memory;
   reserve(bytes: number): number;
   call(jsonBytes: number, nowMs: number): number;
+  answer: Answer;
 }
 
 export const encoder = new TextEncoder();
@@ -34,32 +35,20 @@ async function compile(): Promise<WebAssembly.Module> {
 
 /** A new instance, with a memory of its own. */
 export async function instantiate(): Promise<Wasm> {
-  let shell: Obey | undefined;
   const read = (at: number, length: number): Bytes => new Uint8Array(wasm.memory.buffer, at >>> 0, length);
   const write = (head: Uint8Array, tail: Uint8Array = new Uint8Array()): void => {
     const room = read(wasm.reserve(head.length + tail.length), head.length + tail.length);
     room.set(head);
     room.set(tail, head.length);
   };
-  const obey = (at: number, length: number): boolean => {
-    try {
-      write(encoder.encode(shell!(decoder.decode(read(at, length)))));
-      return true;
-    } catch (error) {
-      write(encoder.encode(String(error)));
-      return false;
-    }
-  };
-  const instance = await WebAssembly.instantiate(await (compiled ??= compile()), { shell: { obey } });
+  const imports = engine({ read, fail: (words) => write(encoder.encode(words)), answer: () => wasm.answer });
+  const instance = await WebAssembly.instantiate(await (compiled ??= compile()), { engine: imports });
   const wasm = instance.exports as unknown as Exports;
 
-  return (call, data, obey) => {
-    if (shell) throw errorOf({ error: "bad_request", message: "a rule cannot use the session" });
+  return (call, data) => {
     const json = encoder.encode(JSON.stringify(call));
     write(json, data);
-    shell = obey;
     const at = wasm.call(json.length, performance.now());
-    shell = undefined;
     const [jsonBytes, dataBytes] = new Uint32Array(read(at, 8).slice().buffer);
     const answer = JSON.parse(decoder.decode(read(at + 8, jsonBytes)));
     if (Object.hasOwn(answer, "error")) throw errorOf(answer);

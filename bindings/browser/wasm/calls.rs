@@ -6,8 +6,8 @@ use murmuration_chain::types::{
     Certificate, Date, Founding, Identity, Position, Post, Round, Time,
 };
 use murmuration_client::{Client, Config, ConnectionId, Link, Output, Start, TlsKey};
-use murmuration_game::MoveId;
-use murmuration_game::shell::{ClientSession, Shell};
+use murmuration_game::shell::ClientSession;
+use murmuration_game::{Load, MoveId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -38,7 +38,7 @@ enum Call {
     /// This link, with the gateways that the client knows.
     WithGateways(String),
     Link,
-    /// Opens a game with these versions and topics. The bytes are a seed, and its oldest stored record.
+    /// Opens a game with these options. The bytes are a seed, and its oldest stored record.
     Open(Value),
     /// The bytes are a request of the game layer.
     Game,
@@ -87,13 +87,7 @@ fn secret(data: &[u8]) -> Result<([u8; 32], &[u8]), Problem> {
 
 impl Tab {
     /// Returns `{"ok": ...}` or `{"error": CODE, "message": ...}`, and the bytes that this points into.
-    pub fn call(
-        &mut self,
-        now_ms: f64,
-        json: &[u8],
-        data: &[u8],
-        shell: Shell<'_>,
-    ) -> (String, Vec<u8>) {
+    pub fn call(&mut self, now_ms: f64, json: &[u8], data: &[u8], load: Load) -> (String, Vec<u8>) {
         let (now, mut blobs) = (Time((now_ms * 1e3) as u64), Blobs::default());
         let answer = serde_json::from_slice(json).map_err(bad_request).and_then(|call| {
             match (call, &mut self.0) {
@@ -104,10 +98,10 @@ impl Tab {
                     Ok(joined.insert(Joined::new(now, join, data)?).names().to_string())
                 }
                 (Call::Game, Some(Joined { client, game: Some(game), .. })) => {
-                    Ok(game.call(client, now, str::from_utf8(data).map_err(bad_request)?, shell)?)
+                    Ok(game.call(client, now, str::from_utf8(data).map_err(bad_request)?)?)
                 }
                 (call, Some(joined)) => {
-                    joined.call(now, call, data, &mut blobs).map(|it| it.to_string())
+                    joined.call(now, call, data, &mut blobs, load).map(|it| it.to_string())
                 }
                 (_, None) => Err(bad_request("join first")),
             }
@@ -155,6 +149,7 @@ impl Joined {
         call: Call,
         data: &[u8],
         blobs: &mut Blobs,
+        load: Load,
     ) -> Result<Value, Problem> {
         let client = &mut self.client;
         match call {
@@ -209,6 +204,7 @@ impl Joined {
                     &opening.to_string(),
                     outbox,
                     seed,
+                    load,
                 )?;
                 client.heed_time();
                 self.game = Some(game);
