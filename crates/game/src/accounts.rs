@@ -6,7 +6,21 @@ use murmuration_chain::types::{AccountProof, Certificate, PeerId, Revocation};
 use crate::Outcome;
 use crate::allowance::SIGNATURE_STEPS;
 use crate::library::Halt;
+use crate::record::Record;
 use crate::replica::{Replica, Stage};
+
+impl Record {
+    /// Whether a certificate, with a proof of this name, may say what its key's account is. An undated proof could have
+    /// come with any certificate, so it cannot change what an earlier one has said.
+    pub fn admits(&self, certificate: &Certificate, named: Option<(&AccountProof, &str)>) -> bool {
+        let player = certificate.player;
+        let fits = |(proof, name): (&AccountProof, &str)| match (proof.issued(), self.standing(player)) {
+            (Some(issued), _) => issued == certificate.validity.issued,
+            (None, last) => last.is_none_or(|it| !it.is_ban && self.name(player).as_deref() == Some(name)),
+        };
+        self.is_news(player, certificate.into()) && named.is_none_or(fits)
+    }
+}
 
 impl Replica {
     /// A player shows its certificate, and the account that it names.
@@ -17,15 +31,15 @@ impl Replica {
         certificate: &Certificate,
         proof: Option<&AccountProof>,
     ) -> Result<Outcome, Halt> {
-        if !self.record.is_news(player, certificate.into()) {
-            return Ok(Outcome::Illegal("that certificate is out of date".into()));
-        }
         self.charge(Some(player), 2 * SIGNATURE_STEPS);
         let name = proof.and_then(|it| it.account_of(stage.world, player));
         if name.is_some() != proof.is_some()
             || Gate::new(stage.world).check(player, certificate).is_err()
         {
             return Ok(Outcome::Illegal("the owner has not named that account".into()));
+        }
+        if !self.record.admits(certificate, proof.zip(name)) {
+            return Ok(Outcome::Illegal("that certificate is out of date".into()));
         }
         self.record.put_standing(player, certificate.into());
         self.rename(stage, player, name).map(|()| Outcome::Taken)

@@ -108,11 +108,11 @@ impl Player {
 
     /// Fails if the world would never count the player's moves for its account. A ban is for its peer to report.
     pub fn check_account(&self, record: &Record) -> Result<(), GameError> {
-        let last = record.standing(self.id).filter(|it| !it.is_ban);
-        let is_old = |it: &Certificate| last.is_some_and(|last| it.validity.issued <= last.issued);
+        let is_banned = |it: &Certificate| record.standing(self.id).is_some_and(|last| last.is_ban && last > it.into());
+        let is_old = |it: &Certificate| !is_banned(it) && !record.admits(it, it.account.as_ref().zip(Some(&*self.account)));
         if self.certificate.as_ref().is_some_and(is_old) && self.unshown_account(record).is_some() {
             return Err(GameError::bad_request(
-                "a later certificate has changed this key's account; use its newest certificate",
+                "a later certificate or a ban has changed this key's account; use its newest certificate, or get a new one",
             ));
         }
         Ok(())

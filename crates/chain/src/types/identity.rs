@@ -148,7 +148,8 @@ impl Certificate {
         owner: &Identity,
         name: &str,
     ) -> Result<Self, ParseError> {
-        let proof = AccountProof::new((&world.id(), self.player), name, |it| owner.sign(it));
+        let dated = (name, self.validity.issued);
+        let proof = AccountProof::new((&world.id(), self.player), dated, |it| owner.sign(it));
         let proof = proof.ok_or(ParseError("an account's name of 1 to 64 bytes"))?;
         Ok(Self { account: Some(proof), ..self })
     }
