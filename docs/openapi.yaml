@@ -498,7 +498,7 @@ paths:
 
         The call may be repeated, and must be after the peer restarts. A player's first commitment counts,
         and any call reveals it. The showdown's own events start with the byte 0xff and `showdown`; skip
-        them. `docs/games.md` has the limits.
+        them. `docs/game-layer.md` has the limits.
       requestBody:
         required: true
         content:

@@ -14,10 +14,13 @@ impl Record {
     /// come with any certificate, so it cannot change what an earlier one has said.
     pub fn admits(&self, certificate: &Certificate, named: Option<(&AccountProof, &str)>) -> bool {
         let player = certificate.player;
-        let fits = |(proof, name): (&AccountProof, &str)| match (proof.issued(), self.standing(player)) {
-            (Some(issued), _) => issued == certificate.validity.issued,
-            (None, last) => last.is_none_or(|it| !it.is_ban && self.name(player).as_deref() == Some(name)),
-        };
+        let fits =
+            |(proof, name): (&AccountProof, &str)| match (proof.issued(), self.standing(player)) {
+                (Some(issued), _) => issued == certificate.validity.issued,
+                (None, last) => {
+                    last.is_none_or(|it| !it.is_ban && self.name(player).as_deref() == Some(name))
+                }
+            };
         self.is_news(player, certificate.into()) && named.is_none_or(fits)
     }
 }

@@ -1,4 +1,4 @@
-//! How many steps rules may take in a stretch of world time. `docs/rules.md` says what follows from this.
+//! How many steps rules may take in a stretch of world time. `docs/game-layer.md` says what follows from this.
 //!
 //! Every rule draws on the *common* pool. What that does not offer comes from the *reserve*, as far as the account
 //! has *credit* of its own, or from the *world's* pool if no player has set the rule off. A pool that is under half

@@ -108,8 +108,12 @@ impl Player {
 
     /// Fails if the world would never count the player's moves for its account. A ban is for its peer to report.
     pub fn check_account(&self, record: &Record) -> Result<(), GameError> {
-        let is_banned = |it: &Certificate| record.standing(self.id).is_some_and(|last| last.is_ban && last > it.into());
-        let is_old = |it: &Certificate| !is_banned(it) && !record.admits(it, it.account.as_ref().zip(Some(&*self.account)));
+        let is_banned = |it: &Certificate| {
+            record.standing(self.id).is_some_and(|last| last.is_ban && last > it.into())
+        };
+        let is_old = |it: &Certificate| {
+            !is_banned(it) && !record.admits(it, it.account.as_ref().zip(Some(&*self.account)))
+        };
         if self.certificate.as_ref().is_some_and(is_old) && self.unshown_account(record).is_some() {
             return Err(GameError::bad_request(
                 "a later certificate or a ban has changed this key's account; use its newest certificate, or get a new one",

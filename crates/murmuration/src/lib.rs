@@ -128,10 +128,6 @@ struct ClientsGuide;
 struct EmbeddingGuide;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/games.md")]
-struct GamesGuide;
-
-#[cfg(doctest)]
 #[doc = include_str!("../../../README.md")]
 struct Readme;
 

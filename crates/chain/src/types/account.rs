@@ -72,7 +72,10 @@ mod tests {
         assert_eq!(read.encode(), plain.encode());
 
         let proof: AccountProof = read.account.unwrap().to_string().parse().unwrap();
-        assert_eq!((proof.account_of(&world, player), proof.issued()), (Some("Åsa"), Some(Date(5))));
+        assert_eq!(
+            (proof.account_of(&world, player), proof.issued()),
+            (Some("Åsa"), Some(Date(5)))
+        );
         let signature = owner.sign(&pack(&("account", world.id(), player, "Åsa")));
         let undated: AccountProof = postcard::from_bytes(&pack(&("Åsa", signature))).unwrap();
         assert_eq!((undated.account_of(&world, player), undated.issued()), (Some("Åsa"), None));

@@ -213,7 +213,7 @@ impl Engine {
 
     pub(super) fn give_up(&mut self, dispute: Dispute, words: String) {
         let advice = match dispute.is_sealed {
-            true => "The game gives no more outcomes. See \"Desyncs\" in docs/rules.md",
+            true => "The game gives no more outcomes. See \"Desyncs\" in docs/game-layer.md",
             false => "The game goes on once most games agree with it, or the others have left",
         };
         let words = format!("{}. {words}. {advice}", differs(dispute));
