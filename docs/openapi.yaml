@@ -8,10 +8,10 @@ info:
 
     Every request but `/healthz` carries `Authorization: Bearer TOKEN`, with the token from
     `DIR/api-token`, or is signed with that token as `/healthz` describes. The bearer token in
-    `DIR/api-read-token` gets only the events, status, history, players, settings, snapshot and metrics.
+    `DIR/api-read-token` gets only the events, status, history, players, settings, snapshot, state, news and metrics.
     A browser's `EventSource` and `WebSocket` cannot set headers, so the two
     streams also take `?access_token=TOKEN`. `DIR/addresses.json` holds the address of a running
-    peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1}`. The token survives restarts.
+    peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1, "world": "FILE"}`. The token survives restarts.
 
     Positions count events from 1 with no holes, and are the same at every peer. In a world made
     with `--presence`, they count joins and leaves too. Clients skip
@@ -409,6 +409,7 @@ paths:
             `not_delivered`: the peer has not reached that position. `desync`: it was stored, but the
             game's state has differed from the world's; get a snapshot and go on from there.
             `given_up`, `unknown_history`, `checksum_needed`: the state is not known to be of the history that stands.
+            `has_module`: the world has a module of rules, so its peers make their own snapshots.
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/NoRoom" }
@@ -427,7 +428,7 @@ paths:
         stream after its place. After a desync it is always a sealed one.
 
         The call speaks for the peer's game, so it ends its desync and a declaration of `--no-game`.
-        With the read-only token it changes nothing.
+        With the read-only token, or in a world with a module of rules, it changes nothing.
       parameters:
         - name: at_least
           in: query
@@ -463,6 +464,175 @@ paths:
         "503":
           description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `disk`: its file could not be read just now. `stopped`."
           headers: *retry_after
+          content: *error
+
+  /v1/moves:
+    post:
+      operationId: play
+      summary: Make a move in the world's game
+      description: |
+        Answers once the move has had its turn, and `/v1/state` includes it. A move is an event, so its errors and
+        keys are those of `POST /v1/events`: after 504 or a broken connection, repeat the call with the same
+        `Idempotency-Key`, and the move has one turn. In a game with topics, the daemon plays in the first.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          schema: { $ref: "#/components/schemas/IdempotencyKey" }
+        - name: Idempotency-Key-Is-New
+          in: header
+          schema: { type: boolean }
+      requestBody:
+        description: The move's JSON, such as `["claim", 7]`. At most 16,384 bytes.
+        required: true
+        content:
+          application/json: {}
+      responses:
+        "200":
+          description: It has had its turn, whether or not the rules took it.
+          content: &turn
+            application/json:
+              schema: { $ref: "#/components/schemas/Turn" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`no_game`, `key_reused`."
+          content: *error
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429":
+          description: "`busy`."
+          headers: *retry_after
+          content: *error
+        "503": { $ref: "#/components/responses/GameWaits" }
+        "504":
+          description: "`unknown`: the move may have its turn, or has had it with an outcome that the peer has yet to compute."
+          content: *error
+
+  /v1/state:
+    get:
+      operationId: state
+      summary: Read the game's final state, or a part of it
+      parameters:
+        - name: path
+          in: query
+          description: Fields, rows, members and indices with `/` between them, as in `land/7/owner`. Write `~1` for a `/` in a name, and `~0` for a `~`.
+          schema: { type: string }
+        - name: after
+          in: query
+          description: With a table's path, only the rows after this one.
+          schema: { type: string }
+        - name: limit
+          in: query
+          description: With a table's path, at most so many rows.
+          schema: { $ref: "#/components/schemas/Count" }
+      responses:
+        "200":
+          description: All of it is of one moment.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, hash, time_ms, cursor, value]
+                properties:
+                  position: { $ref: "#/components/schemas/Position" }
+                  hash: { type: string, description: "Of the whole state. It is the same at every peer that has reached this position and fired the same timers." }
+                  time_ms: { $ref: "#/components/schemas/WorldTime" }
+                  cursor:
+                    $ref: "#/components/schemas/NewsCursor"
+                    description: Follow `/v1/news` after this to hear of every later change.
+                  value: { description: A table is an object. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404":
+          description: "`not_found`: the state has nothing at that path."
+          content: *error
+        "409": { $ref: "#/components/responses/NoGame" }
+        "429": { $ref: "#/components/responses/NoRoom" }
+        "503": { $ref: "#/components/responses/GameWaits" }
+
+  /v1/news:
+    get:
+      operationId: news
+      summary: Follow the game's news
+      description: |
+        An endless stream of JSON lines, which `docs/game-layer.md` lists. `changed` names the entries to read again,
+        and after `loaded` or `patched` any may have changed. A `heartbeat` comes after 5 s of silence.
+
+        To resume, at any peer, ask again with `after` set to the last `cursor`. No line with a cursor comes twice. A peer
+        keeps ten minutes or 16 MiB of news, even through a restart. If it lacks some that follows the cursor, or a recovery
+        has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and goes on with what it has.
+      parameters:
+        - name: after
+          in: query
+          description: 0 is the very beginning. Without it, the stream has only what comes from now on.
+          schema: { $ref: "#/components/schemas/NewsCursor" }
+      responses:
+        "200":
+          description: It ends only if the game or the peer stops.
+          content:
+            application/x-ndjson: {}
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/NoGame" }
+        "429": { $ref: "#/components/responses/NoRoom" }
+        "503": { $ref: "#/components/responses/GameWaits" }
+
+  /v1/commitments:
+    post:
+      operationId: commit
+      summary: Commit to a secret value in a showdown that the game's rules have opened
+      description: The peer stores the commitment, and reveals it in time even after a restart. A second one does nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, value]
+              properties:
+                name: { type: string }
+                value: { description: "Any JSON of up to 1,000 bytes. Rules in Rust get its text." }
+      responses:
+        "204": { description: It is stored. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/NoGame" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/GameWaits" }
+        "504":
+          description: "`unknown`: the game stopped meanwhile."
+          content: *error
+
+  /v1/activations:
+    post:
+      operationId: activate
+      summary: Have the world play by another module, as its owner
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [module, owner_key]
+              properties:
+                module: { type: string, contentEncoding: base64, description: The file from `murmuration game build`. }
+                owner_key: { type: string, description: The text of the owner's key file. }
+                rescue: { type: boolean, description: "For a game that is stuck. It goes on from where it stuck, and every move since is given up." }
+      responses:
+        "200":
+          description: It has had its turn. If `ok` is false, the world keeps its rules.
+          content: *turn
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/NoGame" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/GameWaits" }
+        "504":
+          description: "`unknown`: it has not had its turn in five minutes, and stays in the peer's outbox."
           content: *error
 
   /v1/players:
@@ -903,6 +1073,13 @@ components:
       description: "`busy`: the peer's memory for streams, sockets, showdowns and snapshots is used up."
       headers: *retry_after
       content: *error
+    NoGame:
+      description: "`no_game`: the world has no module of rules. `given_up`: repair the peer."
+      content: *error
+    GameWaits:
+      description: "`game_waits`: the game has not caught up within 10 s, and the message says why. Any other code is of what stopped the game or the peer."
+      headers: *retry_after
+      content: *error
     Disk:
       description: "`disk`: the change could not be written."
       content: *error
@@ -990,6 +1167,32 @@ components:
         place: { $ref: "#/components/schemas/Place" }
         id: { $ref: "#/components/schemas/EventId" }
         position: { $ref: "#/components/schemas/Position" }
+
+    Turn:
+      type: object
+      required: [ok, reason, position]
+      properties:
+        ok: { type: [boolean, "null"], description: "Whether the rules took it. It is null if a repeated call comes so late that the peer no longer knows." }
+        reason: { type: [string, "null"], description: Why not. }
+        position: { $ref: "#/components/schemas/Position" }
+        id: { $ref: "#/components/schemas/EventId" }
+
+    NewsCursor: { type: string, description: Names one piece of a world's news. It is the same at every peer. }
+
+    Game:
+      type: object
+      required: [state, reason, module, version, position, hash, entries, bytes, failures, last_failure]
+      properties:
+        state: { enum: [ready, joining, holding, gap, desync, recovery, rules, stopped] }
+        reason: { type: string, description: "Why, in a sentence for people." }
+        module: { type: [string, "null"], description: The hash of the module that it plays by. }
+        version: { type: [integer, "null"], description: The version of that module's rules. }
+        position: { $ref: "#/components/schemas/Position" }
+        hash: { type: [string, "null"], description: As in `/v1/state`. }
+        entries: { type: integer, description: The fields and rows of the state. }
+        bytes: { type: integer, description: Their size. }
+        failures: { type: integer, description: The rules that have failed since the peer started. }
+        last_failure: { type: [string, "null"], description: The cause and the place of the last. }
 
     Publication:
       type: object
@@ -1205,7 +1408,7 @@ components:
       required: [state, cause, reason, reach, reach_reason,
         is_copy, contact, members, council, shortfall, checkpoint, position, place,
         retained_after, retained_bytes, round, rounds_behind, round_ms, time_ms, rules, clock_error_us,
-        uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
+        uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, game, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
         cause: { $ref: "#/components/schemas/Cause" }
@@ -1263,6 +1466,9 @@ components:
         sealed_snapshot:
           description: The newest whose hash the world has sealed.
           oneOf: [$ref: "#/components/schemas/Snapshot", type: "null"]
+        game:
+          description: The game that it runs, if the world has a module of rules.
+          oneOf: [$ref: "#/components/schemas/Game", type: "null"]
         desync:
           description: Set while the game's last snapshot that could be compared differs from the sealed one, or from that of as many other games.
           oneOf:

@@ -14,7 +14,7 @@ use murmuration::Node;
 use murmuration_cli::{Daemon, RunArgs};
 
 use crate::commands::{
-    Output, doctor, friends, id, log, lookup, migrate, plan, publish, repair, roots, status, tail,
+    Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status, tail,
     world,
 };
 
@@ -50,6 +50,9 @@ enum Command {
     /// Create a world, or act as its owner
     #[command(subcommand)]
     World(world::Command),
+    /// Build a game's rules, or patch a world with them
+    #[command(subcommand)]
+    Game(game::Command),
     /// Run a peer, with an HTTP API for the game on this machine
     Run(Box<RunArgs>),
     /// Print a peer's public key, which a world's owner needs to certify it
@@ -108,6 +111,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         #[cfg(unix)]
         Command::DemoPlayer(args) => demo::play(*args).await,
         Command::World(command) => command.run(output).await,
+        Command::Game(command) => command.run(output).await,
         Command::Id(args) => args.run(output),
         Command::Run(args) => run(*args, output).await,
         Command::Host(args) => args.run(output).await,

@@ -138,12 +138,54 @@ pub struct Report {
     pub sealed_snapshot: Option<SnapshotReport>,
     /// Set while the game's state differs from the world's.
     pub desync: Option<DesyncReport>,
+    /// The game that it runs, if the world has a module of rules.
+    #[serde(default)]
+    pub game: Option<GameReport>,
     /// Counts since it started, named as in `/metrics` without the prefix and `_total`.
     pub totals: BTreeMap<String, u64>,
     /// How long it has run.
     pub uptime_s: u64,
     /// The program's version.
     pub version: String,
+}
+
+/// The game that a daemon runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GameReport {
+    /// `ready`, `stopped`, or what it waits for.
+    pub state: String,
+    /// Why, in a sentence for people.
+    pub reason: String,
+    /// The hash of the module that it plays by, once it has that.
+    pub module: Option<String>,
+    /// The version of that module's rules.
+    pub version: Option<u32>,
+    /// The last position that its state includes.
+    pub position: u64,
+    /// The hash of that state.
+    pub hash: Option<String>,
+    /// How many fields and rows the state has.
+    pub entries: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// How many rules have failed since the peer started.
+    pub failures: u64,
+    /// The cause and the place of the last.
+    pub last_failure: Option<String>,
+}
+
+/// What came of a move or an activation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// Whether the rules took it, unless the peer no longer knows.
+    pub ok: Option<bool>,
+    /// Why not.
+    pub reason: Option<String>,
+    /// Its position.
+    pub position: u64,
+    /// A move's event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
 }
 
 /// The council, as a peer knows it. All is zero until the peer has the roster.

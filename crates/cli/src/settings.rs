@@ -85,7 +85,7 @@ pub struct PeerArgs {
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
     pub follow_only: bool,
 
-    /// Declare that no game runs here; where the voters do, most other members decide which snapshot is sealed
+    /// In a world with no module, declare that no game runs here; where the voters do, most other members decide which snapshot is sealed
     #[arg(long, env = "MURMURATION_NO_GAME", value_parser = BoolishValueParser::new())]
     pub no_game: bool,
 
@@ -204,7 +204,8 @@ impl PeerArgs {
         options.counter_file = self.counter_file.clone();
         options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);
         options.follow_only = self.follow_only;
-        options.no_game = self.no_game;
+        let has_module = options.game.is_some() || options.world.world.module().is_some();
+        options.no_game = self.no_game && !has_module;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
         Ok(options)

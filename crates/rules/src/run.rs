@@ -118,7 +118,7 @@ impl Shown {
 pub fn run<G: Versions>(
     input: &[u8],
     store: &Arc<dyn Source>,
-    inherited: fn() -> Option<Vec<u8>>,
+    inherited: impl FnOnce() -> Option<Vec<u8>>,
 ) -> Result<Effects, Refusal> {
     let (rule, call, account, player, now_ms, position, topic, shown): Input =
         serde_json::from_slice(input).map_err(|_| Refusal::Malformed)?;

@@ -1,9 +1,12 @@
 //! A bot player. Only its *published* moves touch the world, so it may be as random as it likes.
 
 use fastrand::Rng;
-use murmuration::PeerId;
+use murmuration_rules::PeerId;
 
 use crate::{Action, Economy, Good, ISLANDS, Island, MAP_WIDTH};
+
+/// A bot compares this many players' prices, however large the world is.
+const SHOPS_TRIED: usize = 32;
 
 /// Plays for one peer: settles near home, buys its upkeep, and haggles over islands.
 #[derive(Debug)]
@@ -37,14 +40,10 @@ impl Bot {
         across.pow(2) + (home / MAP_WIDTH).abs_diff(island / MAP_WIDTH).pow(2)
     }
 
-    fn coins(&self, economy: &Economy) -> u64 {
-        economy.players().get(&self.me).map_or(0, |me| me.coins)
-    }
-
     fn claim(&self, economy: &Economy) -> Option<Action> {
         let free = islands(economy, |island| island.owner.is_none());
         let island = free.min_by_key(|&island| self.distance(island))?;
-        (economy.claim_price(self.me) <= self.coins(economy)).then_some(Action::Claim { island })
+        (economy.claim_price(self.me) <= economy.coins(self.me)).then_some(Action::Claim { island })
     }
 
     fn auction(&mut self, economy: &Economy) -> Option<Action> {
@@ -59,8 +58,8 @@ impl Bot {
             parties.is_some_and(|parties| !parties.contains(&Some(self.me)))
         });
         let island = open.min_by_key(|&island| self.distance(island))?;
-        let coins = economy.islands()[island].auction?.coins.checked_add(self.rng.u32(1..15))?;
-        let worth = self.coins(economy) / (2 + self.distance(island) as u64 / 4);
+        let coins = economy.islands()[&island].auction?.coins.checked_add(self.rng.u32(1..15))?;
+        let worth = economy.coins(self.me) / (2 + self.distance(island) as u64 / 4);
         (u64::from(coins) <= worth).then_some(Action::Bid { island, coins })
     }
 
@@ -68,7 +67,9 @@ impl Bot {
         let stock = economy.players().get(&self.me)?.stock;
         let good = Good::ALL.into_iter().min_by_key(|&good| stock[good as usize])?;
         let amount = self.rng.u32(1..5);
-        let shops = economy.players().iter().filter_map(|(&seller, shop)| {
+        let neighbours = economy.players().range(self.me..);
+        let shops = neighbours.chain(economy.players().range(..self.me)).take(SHOPS_TRIED);
+        let shops = shops.filter_map(|(&seller, shop)| {
             let has_more = shop.stock[good as usize] > stock[good as usize] + u64::from(amount);
             Some((shop.prices[good as usize].filter(|_| has_more)?, seller))
         });
@@ -84,5 +85,5 @@ impl Bot {
 }
 
 fn islands(economy: &Economy, keep: impl Fn(&Island) -> bool) -> impl Iterator<Item = usize> {
-    (0..ISLANDS).filter(move |&index| keep(&economy.islands()[index]))
+    economy.islands().iter().filter(move |(_, island)| keep(island)).map(|(&index, _)| index)
 }

@@ -1,8 +1,8 @@
 //! Skyreach, a small economy that every peer simulates for itself.
 //!
 //! Players claim islands, trade what they yield and auction them to each other. There is no server:
-//! the copies stay equal because [`Economy`] is deterministic and Murmuration gives every peer the
-//! same events in the same order.
+//! the copies stay equal because Murmuration gives every peer the same moves in the same order, and runs the
+//! same module of [`Economy`] on them.
 
 #![forbid(unsafe_code)]
 
@@ -17,5 +17,9 @@ pub use economy::{
     Tally,
 };
 
-/// One player's copy of the world.
-pub type Game = murmuration_game::Session<Economy>;
+murmuration_rules::export!(Economy);
+
+/// What `murmuration game build` makes of this crate. It is kept in the repository, so that building the demo takes
+/// no WebAssembly compiler.
+#[cfg(not(target_arch = "wasm32"))]
+pub static MODULE: &[u8] = include_bytes!("../skyreach.wasm");

@@ -1,10 +1,11 @@
-//! The economy's rules, and the determinism that lets peers share it.
+//! The economy's rules, natively and as a module.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use murmuration::PeerId;
-use murmuration_game::{Script, check_determinism};
-use skyreach::{Action, Bot, Economy, Good, MOVES_PER_DAY, Rejected, STARTING_COINS};
+use murmuration_game::{Outcome, PeerId, Script, player};
+use serde::Deserialize;
+use skyreach::{Action, Bot, Economy, Good, MODULE, MOVES_PER_DAY, Rejected, STARTING_COINS};
 
 const ANN: PeerId = PeerId([1; 32]);
 const BOB: PeerId = PeerId([2; 32]);
@@ -51,13 +52,13 @@ fn replay(mut economy: Economy, moves: &[(PeerId, Action)]) -> Economy {
 }
 
 #[test]
-fn the_order_settles_a_race_for_an_island_and_the_hash_shows_it() {
+fn the_order_settles_a_race_for_an_island() {
     let [first, second] = [[ANN, BOB], [BOB, ANN]].map(|[early, late]| {
         let mut economy = Economy::default();
         assert_eq!(play(&mut economy, early, Action::Claim { island: 7 }), Ok(()));
         assert_eq!(play(&mut economy, late, Action::Claim { island: 7 }), Err(Rejected::Taken));
-        assert_eq!(economy.islands()[7].owner, Some(early));
-        economy.hash()
+        assert_eq!(economy.islands()[&7].owner, Some(early));
+        economy
     });
     assert_ne!(first, second);
 }
@@ -69,7 +70,7 @@ fn goods_are_sold_only_once() {
     play(&mut economy, ANN, Action::Offer { good: Good::Ore, price: 5 }).unwrap();
     assert_eq!(play(&mut economy, BOB, buy), Ok(()));
     assert_eq!(play(&mut economy, CAT, buy), Err(Rejected::NotForSale));
-    assert_eq!(economy.players()[&ANN].coins, STARTING_COINS + 40);
+    assert_eq!(economy.coins(ANN), STARTING_COINS + 40);
     assert_eq!(economy.players()[&BOB].stock[Good::Ore as usize], 18);
 }
 
@@ -84,10 +85,10 @@ fn the_earliest_highest_bid_wins_and_the_beaten_are_repaid() {
     assert_eq!(play(&mut economy, CAT, bid(30)), Ok(()));
     assert_eq!(play(&mut economy, BOB, bid(30)), Err(Rejected::Outbid));
     assert_eq!(play(&mut economy, BOB, bid(u32::MAX)), Err(Rejected::TooPoor));
-    assert_eq!(economy.players()[&BOB].coins, STARTING_COINS);
+    assert_eq!(economy.coins(BOB), STARTING_COINS);
     pass_days(&mut economy, 3);
-    assert_eq!(economy.islands()[0].owner, Some(CAT));
-    assert_eq!(economy.players()[&BOB].coins - economy.players()[&CAT].coins, 30);
+    assert_eq!(economy.islands()[&0].owner, Some(CAT));
+    assert_eq!(economy.coins(BOB) - economy.coins(CAT), 30);
 }
 
 #[test]
@@ -95,9 +96,9 @@ fn neglected_islands_fall_free_and_silent_players_retire() {
     let mut economy = Economy::default();
     play(&mut economy, BOB, Action::Claim { island: 0 }).unwrap();
     pass_days(&mut economy, 13);
-    assert_eq!(economy.islands()[0].owner, Some(BOB));
+    assert_eq!(economy.islands()[&0].owner, Some(BOB));
     pass_days(&mut economy, 1);
-    assert_eq!(economy.islands()[0].owner, None);
+    assert_eq!(economy.islands()[&0].owner, None);
     pass_days(&mut economy, 1000);
     assert!(economy.players().keys().eq([&DAN]) && economy.is_sound());
 }
@@ -111,30 +112,38 @@ fn bots_keep_every_market_busy_and_every_coin_accounted_for() {
     assert!(after.trades > before.trades + 1000 && after.auctions > before.auctions + 50);
 }
 
+/// After a change of the rules, run `murmuration game build . --out skyreach.wasm` in this crate's folder.
 #[test]
-fn a_restored_snapshot_has_the_same_future() {
+fn the_module_plays_as_the_source_does() {
     let moves = bot_moves(3000);
-    let script = moves.iter().fold(Script::default(), |script, (who, it)| script.play(*who, it));
-    let checked = check_determinism::<Economy>(&script).unwrap();
-    assert_eq!(checked.state.hash(), replay(Economy::default(), &moves).hash());
+    let script = moves.iter().fold(Script::default(), |script, (who, it)| {
+        script.play(*who, it).wait(Duration::from_millis(10))
+    });
+    let (checked, mut economy) = (script.run(MODULE).unwrap(), Economy::default());
+    let outcomes = moves.iter().map(|&(who, action)| match economy.play(who, action) {
+        Ok(()) => Outcome::Taken,
+        Err(why) => Outcome::Illegal(why.to_string()),
+    });
+    assert_eq!(checked.outcomes, Vec::from_iter(outcomes));
+    assert_eq!(economy, checked.state);
 }
 
 #[test]
-fn a_snapshot_that_is_cut_short_or_has_made_up_coins_is_refused() {
-    let economy = replay(Economy::default(), &bot_moves(1234));
-    let (snapshot, restore) =
-        (postcard::to_stdvec(&economy).unwrap(), postcard::from_bytes::<Economy>);
-    assert_eq!(restore(&snapshot).as_ref(), Ok(&economy));
-    assert!(restore(&snapshot[..snapshot.len() - 1]).is_err());
-    let richer = (economy.players(), economy.islands(), 1_000_000_u64, economy.tally());
-    assert!(postcard::from_bytes::<Economy>(&postcard::to_stdvec(&richer).unwrap()).is_err());
+fn the_check_of_the_coins_catches_made_up_ones() {
+    let mut json = serde_json::json!(replay(Economy::default(), &bot_moves(1234)));
+    let is_sound = |json: &serde_json::Value| Economy::deserialize(json).unwrap().is_sound();
+    assert!(is_sound(&json));
+    json["treasury"] = 1_000_000.into();
+    assert!(!is_sound(&json));
 }
 
-/// On a 32-bit machine this number is no `usize`, so there the payload is malformed, like any noise.
 #[test]
-fn a_move_has_the_same_effect_on_machines_of_either_word_size() {
-    let read = |island: u64| {
-        serde_json::from_str::<Action>(&format!(r#"{{"do": "claim", "island": {island}}}"#))
-    };
-    assert!(read(u32::MAX.into()).is_ok() && read(1 << 32).is_err());
+fn a_day_ends_within_a_rules_limits_however_many_play() {
+    let offer = Action::Offer { good: Good::Ore, price: 1 };
+    let script = (0..10_000).fold(Script::<Economy>::default(), |script, number: u32| {
+        script.play(player(&number.to_string()), &offer).wait(Duration::from_millis(1))
+    });
+    let checked = script.run(MODULE).unwrap();
+    assert_eq!((checked.state.day(), checked.state.players().len()), (200, 10_000));
+    assert!(checked.state.is_sound());
 }

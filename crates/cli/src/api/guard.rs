@@ -23,15 +23,17 @@ use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
 /// What the read-only token can get. A ticket would let its holder join, and a WebSocket publishes.
-const READABLE: [&str; 9] = [
+const READABLE: [&str; 11] = [
     "/",
     "/metrics",
     "/openapi.yaml",
     "/v1/events",
     "/v1/history",
+    "/v1/news",
     "/v1/players",
     "/v1/settings",
     "/v1/snapshot",
+    "/v1/state",
     "/v1/status",
 ];
 

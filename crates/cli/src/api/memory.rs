@@ -4,10 +4,10 @@
 //! |---|---|---|
 //! | 8,192 connections, each with its buffers and one small request | 352 | A connection waits |
 //! | Larger requests that end by themselves, such as batches | 64 | A request waits, unread |
-//! | What lasts as long as a client likes: streams, sockets, showdowns and snapshots | 320 | 429 |
+//! | What lasts as long as a client likes: streams, sockets, showdowns, snapshots and states | 320 | 429 |
 //! | What all streams share: encoded lines, and what was read ahead | 32 | The oldest is dropped |
 //!
-//! A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
+//! The game's latest news takes up to 32 MiB more. A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEnco
 
 use super::status::{SYNC_MICROS, TOTALS};
 use super::{Api, Shared};
-use crate::Report;
+use crate::{GameReport, Report};
 
 pub(super) async fn metrics(State(api): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, TEXT_FORMAT)], render(&api).expect("the names and labels are valid"))
@@ -23,6 +23,9 @@ fn render(api: &Api) -> prometheus::Result<String> {
         let (name, value) =
             if name == SYNC_MICROS { ("log_sync_seconds", value / 1e6) } else { (name, value) };
         scrape.counter(&format!("{name}_total"), help, value)?;
+    }
+    if let Some(game) = &report.game {
+        scrape.game(game)?;
     }
     let murmuration::GatewayStats { connections, followers, .. } = api.node.stats().gateway;
     let clients = [("served", followers as f64), ("standing_by", (connections - followers) as f64)];
@@ -98,11 +101,25 @@ impl Scrape {
             ),
             ("uptime_seconds", "How long the peer has run.", report.uptime_s as f64),
         ] {
-            let gauge = Gauge::new(name, help)?;
-            gauge.set(value);
-            self.0.register(Box::new(gauge))?;
+            self.gauge(name, help, value)?;
         }
         Ok(())
+    }
+
+    fn game(&self, game: &GameReport) -> prometheus::Result<()> {
+        let states = ["ready", "joining", "holding", "gap", "desync", "recovery", "rules", "stopped"];
+        let states = states.map(|state| (state, f64::from(state == game.state)));
+        self.labelled("game_state", "1 for the state that the game is in.", "state", states)?;
+        self.gauge("game_position", "The last position that the game's state includes.", game.position as f64)?;
+        self.gauge("game_entries", "The fields and rows of the game's state.", game.entries as f64)?;
+        self.gauge("game_bytes", "The size of the game's state.", game.bytes as f64)?;
+        self.counter("game_failures_total", "Rules that failed, and changed nothing.", game.failures as f64)
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: f64) -> prometheus::Result<()> {
+        let gauge = Gauge::new(name, help)?;
+        gauge.set(value);
+        self.0.register(Box::new(gauge))
     }
 
     fn counter(&self, name: &str, help: &str, value: f64) -> prometheus::Result<()> {

@@ -16,6 +16,7 @@ mod publish;
 mod request;
 mod rest;
 mod roots;
+mod rules;
 mod signed;
 mod snapshots;
 mod socket;
@@ -37,6 +38,8 @@ use self::fanout::Fanout;
 use self::guard::Guard;
 use self::memory::Memory;
 use self::monitor::Monitor;
+use self::rules::Runner;
+pub(crate) use self::rules::Screen;
 use crate::{PeerArgs, data_dir};
 
 /// What the handlers share.
@@ -50,6 +53,7 @@ pub(crate) struct Api {
     memory: Memory,
     fanout: Fanout,
     followers: game::Followers,
+    game: Runner,
     pub monitor: Monitor,
 }
 
@@ -57,7 +61,7 @@ type Shared = State<Arc<Api>>;
 
 impl Api {
     /// `node` must already run in `args.data`, since its lock is what protects the API's files.
-    pub fn open(node: Node, args: &PeerArgs) -> anyhow::Result<Arc<Self>> {
+    pub fn open(node: Node, args: &PeerArgs, screen: Option<Screen>) -> anyhow::Result<Arc<Self>> {
         let token = data_dir::read_or_create_token(&args.data.join(data_dir::TOKEN))?;
         let read_token = data_dir::read_or_create_token(&args.data.join(data_dir::READ_TOKEN))?;
         anyhow::ensure!(
@@ -68,6 +72,7 @@ impl Api {
         );
         let cursors = CursorFile::open(&args.data, &node.world_name())?;
         Ok(Arc::new(Self {
+            game: Runner::start(&node, screen)?,
             node,
             guard: Arc::new(Guard::new(&token, &read_token, args)?),
             cursors,
@@ -97,6 +102,11 @@ impl Api {
             )
             .route("/v1/snapshot", get(snapshots::get))
             .route("/v1/snapshots/{position}", put(snapshots::put))
+            .route("/v1/moves", post(rules::play))
+            .route("/v1/state", get(rules::state))
+            .route("/v1/news", get(rules::news))
+            .route("/v1/commitments", post(rules::commit))
+            .route("/v1/activations", post(rules::activate))
             .route("/v1/players", get(game::players))
             .route("/v1/showdowns", post(game::commit_reveal))
             .route("/v1/ticket", get(roots::ticket))

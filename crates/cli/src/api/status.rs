@@ -88,6 +88,7 @@ impl Api {
             snapshots: self.node.snapshots().into_iter().map(Into::into).collect(),
             sealed_snapshot: status.sealed_snapshot.map(Into::into),
             desync: status.desync.map(Into::into),
+            game: self.game.report(),
             totals: totals.collect(),
             uptime_s: self.monitor.started.elapsed().as_secs(),
             version: env!("CARGO_PKG_VERSION").to_owned(),

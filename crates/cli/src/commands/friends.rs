@@ -9,7 +9,7 @@ use murmuration::{Node, Options, Ticket, WORLD_FILE};
 use murmuration_cli::{Daemon, PeerArgs};
 use serde_json::json;
 
-use super::{Output, shell_word, world};
+use super::{Output, game, shell_word, world};
 
 /// A guest's default data directory. The last word stands for the start of the world's ID.
 const GUEST_DATA: &str = "murmuration-WORLD";
@@ -21,6 +21,10 @@ const GUEST_DATA: &str = "murmuration-WORLD";
 pub struct Host {
     #[command(flatten)]
     peer: PeerArgs,
+
+    /// The world's rules, from `murmuration game build`; guests fetch them, and a restart needs no --game
+    #[arg(long, value_name = "FILE")]
+    game: Option<PathBuf>,
 
     /// The URL of your game's web page, to print in front of the link
     #[arg(long, value_name = "URL", env = "MURMURATION_PAGE", help_heading = "Clients")]
@@ -92,10 +96,15 @@ impl Host {
         output.init_logging(&mut self.peer)?;
         self.others.refuse("host", &self.peer.data)?;
         self.peer.gateway.get_or_insert(true);
+        let is_known = |module: &[u8]| {
+            matches!(murmuration::stored_module(&self.peer.data, blake3::hash(module).into()), Ok(Some(_)))
+        };
+        let game = self.game.map(|it| game::read(&it, is_known)).transpose()?;
         let me = murmuration::peer_id(&self.peer.data)?;
         let settings = self.settings.chosen(self.peer.rules.clone(), Some(me))?;
         let daemon = Daemon::bind(&self.peer).await?;
-        let options = Options::host(&self.peer.data, |world, _| settings.apply(world))?;
+        let mut options = Options::host(&self.peer.data, |world, _| settings.apply(world))?;
+        options.game = game.map(Into::into);
         let node = Node::spawn(self.peer.apply(options)?).await?;
         let (ticket, reach, data) = (node.ticket().to_string(), node.reach(), &self.peer.data);
         let who = if node.world().certified {

@@ -3,6 +3,7 @@
 mod amend;
 pub mod doctor;
 pub mod friends;
+pub mod game;
 pub mod id;
 pub mod log;
 pub mod lookup;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use murmuration::{HistoryId, Link, Phase};
-use murmuration_cli::{ClientError, CouncilReport, Report, SnapshotReport};
+use murmuration_cli::{ClientError, CouncilReport, GameReport, Report, SnapshotReport};
 use tokio::time::{sleep, timeout};
 
 use super::{Output, Peer};
@@ -113,6 +113,16 @@ fn describe_snapshot(SnapshotReport { position, bytes, hash }: &SnapshotReport) 
     format!("{} at position {position}, hash {hash:.16}", HumanBytes((*bytes).into()))
 }
 
+fn describe_game(game: &GameReport) -> String {
+    let GameReport { state, reason, position, .. } = game;
+    match (&game.module, game.version) {
+        (Some(module), Some(version)) => format!(
+            "{state} at position {position}, by version {version}, module {module:.16}: {reason}"
+        ),
+        _ => format!("{state}: {reason}"),
+    }
+}
+
 fn describe(report: &Report) -> String {
     let Report { state, reason, contact, members, position, round, rounds_behind, .. } = report;
     let alive = report.links.iter().filter(|link| link.alive).count();
@@ -139,6 +149,10 @@ fn describe(report: &Report) -> String {
     ];
     let desync = report.desync.as_ref().map(|desync| ("desync", desync.message.clone()));
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
-    let lines = lines.into_iter().chain(desync).chain(equivocators);
+    let game = report.game.as_ref().map(|it| ("game", describe_game(it)));
+    let failure = report.game.as_ref().and_then(|it| {
+        Some(("failures", format!("{}, the last: {}", it.failures, it.last_failure.as_ref()?.escape_debug())))
+    });
+    let lines = lines.into_iter().chain(game).chain(failure).chain(desync).chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }

@@ -28,6 +28,7 @@ pub(super) fn diagnose(before: &Report, now: &Report, span: Duration) -> Vec<Fin
         watch.clock(),
         watch.input(),
         watch.snapshots(),
+        watch.game(),
     ];
     [watch.state()].into_iter().chain(others.into_iter().flatten()).collect()
 }
@@ -190,6 +191,27 @@ impl Watch<'_> {
             "Dropped {bad} forged or malformed messages: a link is cheating, or runs another version."
         );
         (bad > 0).then(|| Verdict::Warning.on("input", message))
+    }
+
+    fn game(&self) -> Option<Finding> {
+        let (game, before) = (self.now.game.as_ref()?, self.before.game.as_ref());
+        let (at, reason) = (game.position, &game.reason);
+        let is_stuck = before.is_some_and(|it| it.position == at);
+        let (verdict, advice) = match (&*game.state, &game.last_failure) {
+            ("stopped", _) => (Verdict::Problem, format!("It has stopped: {reason}. Start the peer again.")),
+            ("desync", _) => (Verdict::Problem, format!("Its state is not the world's: {reason}.")),
+            ("ready", _) if at < self.before.position => {
+                let verdict = if is_stuck { Verdict::Problem } else { Verdict::Warning };
+                (verdict, format!("At position {at}, behind its peer. Is this machine short of processor time?"))
+            }
+            ("ready", Some(words)) => (
+                Verdict::Warning,
+                format!("{} rules have failed, and changed nothing. The last: {}", game.failures, words.escape_debug()),
+            ),
+            ("ready", None) => (Verdict::Ok, format!("At position {at}.")),
+            _ => (Verdict::Warning, format!("It waits at position {at}: {reason}.")),
+        };
+        Some(verdict.on("game", advice))
     }
 
     fn snapshots(&self) -> Option<Finding> {

@@ -9,7 +9,7 @@ use murmuration::{
 };
 use serde_json::json;
 
-use super::{Output, amend, owner, shell_word};
+use super::{Output, amend, game, owner, shell_word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,6 +39,10 @@ pub struct New {
     /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
     #[arg(long, value_name = "TEXT")]
     rules: Option<String>,
+
+    /// The world's rules, from `murmuration game build`; every peer fetches and runs them
+    #[arg(long, value_name = "FILE")]
+    game: Option<PathBuf>,
 
     /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
     /// changes these later
@@ -175,7 +179,11 @@ impl Command {
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
         let settings = self.settings.chosen(self.rules, None)?;
-        let file = WorldFile::create(&self.out, |world| settings.apply(world))?;
+        let adjust = |world: &mut World| settings.apply(world);
+        let file = match self.game.map(|it| game::read(&it, |_| false)).transpose()? {
+            Some(module) => WorldFile::create_for_game(&self.out, &module, adjust)?,
+            None => WorldFile::create(&self.out, adjust)?,
+        };
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
         let hosts = match self.lasting_contact.len() {
             0 => "",
@@ -195,11 +203,15 @@ impl New {
         } else {
             String::new()
         };
+        let module = file.world.module().map_or(String::new(), |_| {
+            let copy = shell_word(&self.out.with_added_extension("wasm"));
+            format!("Wrote {copy}, the rules. Only the first peer needs that beside the world's file.\n")
+        });
         output.print(
             &json!({ "id": hex::encode(file.world.id()), "world": self.out.to_string_lossy(), "owner_key": owner_key.to_string_lossy() }),
             format_args!(
                 "Wrote {out}. Whoever holds it can join, so give it to your players alone.\n\
-                 Wrote {key}, the owner's key. No peer needs it: move it offline.\n\n\
+                 Wrote {key}, the owner's key. No peer needs it: move it offline.\n{module}\n\
                  {certify}Start the first peer with:\n  murmuration run --world {out} --data DIR --found{hosts}"
             ),
         )?;

@@ -1,16 +1,17 @@
-//! One of the demo's peers: the usual daemon, with Skyreach and a bot in the same process.
+//! One of the demo's peers: the usual daemon, which runs Skyreach's module, with a bot in the same process.
 
 use std::collections::VecDeque;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
 use murmuration::{Node, PeerId, Phase, Position};
 use murmuration_cli::{Daemon, RunArgs, init_logging};
-use murmuration_game::{self as game, Outcome, Wait};
+use murmuration_game::{self as game, Outcome, View, Wait};
 use serde::{Deserialize, Serialize};
-use skyreach::{Action, Bot, Game, Island, MOVES_PER_DAY, Tally};
+use skyreach::{Action, Bot, Economy, Island, MOVES_PER_DAY, Tally};
 use tokio::io::AsyncReadExt;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -32,7 +33,7 @@ pub struct Report {
     id: PeerId,
     pub listening: SocketAddr,
     pub state: Phase,
-    /// Whether it sits on the council.
+    /// Whether it sits on the council, and has the game's rules.
     pub seated: bool,
     reason: String,
     /// With this a page joins as a client.
@@ -57,9 +58,11 @@ struct Move {
     rejected: bool,
 }
 
-/// What has happened that the economy does not remember.
+/// The latest state, and what has happened that the economy does not remember.
 #[derive(Default)]
 struct News {
+    view: View,
+    is_ready: bool,
     rejected: u64,
     note: Option<String>,
     days: Vec<(u64, String)>,
@@ -70,17 +73,27 @@ struct News {
 /// because the demo has gone.
 pub async fn play(args: PlayerArgs) -> Result<()> {
     init_logging(&args.run.peer)?;
+    let news = Arc::new(Mutex::default());
+    let screen = news.clone();
     let daemon = Daemon::bind(&args.run.peer).await?;
+    let daemon = daemon.with_screen(move |next, view| lock(&screen).add(next, view));
     let node = Node::spawn(args.run.options()?).await?;
     tokio::select! {
         served = daemon.serve(node.clone(), axum::Router::new()) => served,
-        played = play_and_report(node, args.moves_per_s) => played,
+        played = play_and_report(node, &news, args.moves_per_s) => played,
     }
 }
 
-async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
-    let (mut game, mut news) = (Game::new(node.clone())?, News::default());
-    let mut bot = Bot::new(node.id(), getrandom::u64()?);
+fn lock(news: &Mutex<News>) -> MutexGuard<'_, News> {
+    news.lock().expect("nothing panics under this lock")
+}
+
+fn economy(view: &View) -> Economy {
+    view.typed().expect("the demo's world plays by its own module")
+}
+
+async fn play_and_report(node: Node, news: &Mutex<News>, moves_per_s: u32) -> Result<()> {
+    let mut bot = Bot::new(murmuration_rules::PeerId(node.id().0), getrandom::u64()?);
     let mut moves = interval(Duration::from_secs(1) / moves_per_s);
     let mut reports = interval(REPORT_EVERY);
     moves.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -89,10 +102,12 @@ async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
     loop {
         tokio::select! {
             _ = starting_gate.read_u8(), if !playing => playing = true,
-            next = game.next() => news.add(next?, &game),
-            _ = moves.tick(), if playing && game.is_ready() => drop(game.play(&bot.choose(game.state()))),
+            _ = moves.tick(), if playing && lock(news).is_ready => {
+                let view = lock(news).view.clone();
+                drop(node.publish(serde_json::to_vec(&bot.choose(&economy(&view)))?));
+            }
             _ = reports.tick() => {
-                let line = serde_json::to_string(&news.report(&node, &game))?;
+                let line = serde_json::to_string(&lock(news).report(&node))?;
                 writeln!(std::io::stdout(), "{line}")?;
             }
         }
@@ -100,41 +115,46 @@ async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
 }
 
 impl News {
-    fn add(&mut self, news: game::News, game: &Game) {
-        let economy = game.state();
+    fn add(&mut self, news: &game::News, view: &View) {
+        self.view = view.clone();
         match news {
-            game::News::Move { position, event, json, outcome, .. } => {
-                let (player, action) = (event.broadcaster, serde_json::from_slice(&json).ok());
-                let rejected = outcome != Outcome::Taken;
+            &game::News::Move { position, event, ref json, ref outcome, .. } => {
+                let (player, action) = (event.broadcaster, serde_json::from_slice(json).ok());
+                let rejected = *outcome != Outcome::Taken;
                 self.rejected += u64::from(rejected);
                 self.moves.push_front(Move { position, player, action, rejected });
                 self.moves.truncate(MOVES_SHOWN);
+                let economy = economy(view);
                 if !rejected && economy.tally().moves.is_multiple_of(MOVES_PER_DAY) {
-                    self.days.push((economy.day(), economy.hash().to_string()));
+                    self.days.push((economy.day(), hex::encode(view.state().root())));
                 }
             }
-            game::News::Waiting(Wait::Gap | Wait::Desync, _) => {
-                self.note = Some("needs a snapshot".to_owned())
+            game::News::Ready => self.is_ready = true,
+            game::News::Waiting(why, _) => {
+                self.is_ready = false;
+                if matches!(why, Wait::Gap | Wait::Desync) {
+                    self.note = Some("needs a snapshot".to_owned());
+                }
             }
             game::News::Loaded(Position(1..)) => self.note = Some("from a snapshot".to_owned()),
             _ => {}
         }
     }
 
-    fn report(&mut self, node: &Node, game: &Game) -> Report {
-        let (status, economy) = (node.status(), game.state());
+    fn report(&mut self, node: &Node) -> Report {
+        let (status, economy) = (node.status(), economy(&self.view));
         Report {
             id: node.id(),
             listening: node.local_addr(),
             state: status.phase,
-            seated: status.council.seated,
+            seated: status.council.seated && self.view.module().is_some(),
             reason: status.reason,
             link: node.link().map(|it| it.to_string()),
             note: self.note.clone(),
-            position: game.position(),
+            position: self.view.position(),
             day: economy.day(),
             days: std::mem::take(&mut self.days),
-            islands: economy.islands().to_vec(),
+            islands: economy.islands().values().cloned().collect(),
             tally: economy.tally(),
             rejected: self.rejected,
             moves: self.moves.clone(),

@@ -29,5 +29,6 @@ mod refusals;
 mod reopening;
 mod repairs;
 mod roots;
+mod rules;
 mod sleeping;
 mod snapshots;

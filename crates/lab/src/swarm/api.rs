@@ -19,7 +19,8 @@ use murmuration_core::{Phase, Position, Post, Receipt};
 use serde::Deserialize;
 use tokio::sync::watch;
 
-use super::lines::{Item, Lines};
+use super::games::{self, Games};
+use super::lines::Lines;
 use super::peer::orders::Surroundings;
 use crate::history::{Answer, What};
 
@@ -49,6 +50,30 @@ pub struct Status {
     pub totals: Totals,
     /// The council of the next round.
     pub council: Council,
+    /// The game that it runs, if the world has a module.
+    pub game: Option<Game>,
+}
+
+/// What the harness reads of a peer's game.
+#[derive(Deserialize)]
+pub struct Game {
+    /// `ready`, or why not.
+    pub state: String,
+    /// The same for people.
+    pub reason: String,
+    /// The last position that its state includes.
+    pub position: Position,
+    /// The hash of that state.
+    pub hash: Option<String>,
+}
+
+/// The answer to a call that was accepted.
+#[derive(Deserialize)]
+struct Accepted {
+    id: String,
+    position: Position,
+    /// Whether the rules took it, if it was a move.
+    ok: Option<bool>,
 }
 
 /// What the harness reads of a peer's council.
@@ -107,11 +132,15 @@ impl Api {
         Ok(answer["ticket"].as_str().with_context(|| answer.to_string())?.into())
     }
 
-    /// Makes one call.
-    pub async fn publish(&self, Post { topic, payload }: Post, key: Option<String>) -> Answer {
+    /// Makes one call, as a move if there are `games`.
+    pub async fn publish(&self, Post { topic, payload }: Post, key: Option<String>, games: Option<&Games>) -> Answer {
         let call = async {
+            let (usual, payload) = match games {
+                Some(_) => ("moves", games::as_move(&payload)),
+                None => ("events", payload),
+            };
             let path = topic.map(|it| format!("events?topic={it}").replace(' ', "%20"));
-            let mut request = self.request(Method::POST, path.as_deref().unwrap_or("events"));
+            let mut request = self.request(Method::POST, path.as_deref().unwrap_or(usual));
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }
@@ -120,7 +149,8 @@ impl Api {
             let body = response.into_body().collect().await?.to_bytes();
             anyhow::Ok(match status.as_u16() {
                 200 => {
-                    let Item { id, position, .. } = serde_json::from_slice(&body)?;
+                    let Accepted { id, position, ok } = serde_json::from_slice(&body)?;
+                    games.zip(ok).into_iter().for_each(|(games, ok)| games.settled(ok));
                     Answer::Accepted(Receipt { id: id.parse()?, position })
                 }
                 400..500 => Answer::Refused,

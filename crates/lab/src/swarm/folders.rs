@@ -22,6 +22,8 @@ pub struct Folders {
     pub own: PathBuf,
     /// The parent of each peer's data folder.
     data: PathBuf,
+    /// The world's module, if it has one.
+    pub game: Option<bytes::Bytes>,
     janitor: Option<Child>,
 }
 
@@ -56,7 +58,7 @@ impl Folders {
             fs::create_dir_all(folder)
                 .with_context(|| format!("cannot create {}", folder.display()))?;
         }
-        Ok(Self { own, data, janitor })
+        Ok(Self { own, data, game: None, janitor })
     }
 
     /// The world's file.
@@ -87,7 +89,11 @@ impl Folders {
             "--dir or --data was used before; give each run empty folders"
         );
         let key = |purpose| blake3::derive_key(purpose, &scenario.seed.to_le_bytes());
-        let world = scenario.world.world(Identity::from_secret(key("swarm owner")).id());
+        let mut world = scenario.world.world(Identity::from_secret(key("swarm owner")).id());
+        if let Some(module) = &self.game {
+            world.set_module(blake3::hash(module).into());
+            fs::write(self.world().with_added_extension("wasm"), module)?;
+        }
         Ok(murmuration::lab::world_file(world, key("swarm invite")).save(&self.world())?)
     }
 

@@ -105,7 +105,13 @@ impl Keeper {
                 },
             };
             match happening {
-                Happening::Cue(None) => return self.kill().await,
+                Happening::Cue(None) => {
+                    let games = self.stage.games.as_ref().filter(|_| self.running.is_some());
+                    if let Some(Err(fault)) = games.map(|it| it.finish(self.peer)) {
+                        self.stage.observe(self.peer, What::Failed(fault));
+                    }
+                    return self.kill().await;
+                }
                 Happening::Cue(Some(Cue::Start(entry, disk, backup))) => {
                     self.start(&entry, disk, backup).await?
                 }
@@ -266,7 +272,7 @@ impl Keeper {
             let (round_ms, mut call) = (stage.schedule.scenario.world.round_ms(), call);
             // The channel closes when this process ends, and its game's pauses end with it.
             while !fatal.is_closed() {
-                let answer = api.publish(stage.post(&call), call.key()).await;
+                let answer = api.publish(stage.post(&call), call.key(), stage.games.as_ref()).await;
                 stage.observe(peer, What::Answered { call: call.number, answer });
                 if let (Some(how), Answer::Accepted(_)) = (call.fatal, answer) {
                     let _ = fatal.send(how); // The process may have ended some other way.
@@ -320,6 +326,18 @@ impl Keeper {
         }
         if let Some(running) = &self.running {
             running.monitor.sample(at);
+        }
+        if let Some(Running { client: Some((api, _)), .. }) = &self.running
+            && self.stage.games.is_some()
+        {
+            let (api, stage, peer) = (api.clone(), self.stage.clone(), self.peer);
+            tokio::spawn(async move {
+                if let (Ok(status), Some(games)) = (api.status().await, &stage.games)
+                    && let Err(fault) = games.check(peer, &status)
+                {
+                    stage.observe(peer, What::Failed(fault));
+                }
+            });
         }
     }
 

@@ -11,23 +11,22 @@ use base64::prelude::*;
 use murmuration_core::{Event, Gap, Position};
 use serde::Deserialize;
 
+use super::games;
 use crate::history::What;
 
 /// Eight seconds of the reference workload.
 const REMEMBERED_LINES: u64 = 1 << 14;
 
-/// A line of the stream, or a receipt.
+/// A line of the stream.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct Item<'a> {
+struct Item<'a> {
     r#type: &'a str,
     reason: &'a str,
-    /// The event's ID.
-    pub id: &'a str,
+    id: &'a str,
     payload: &'a str,
     topic: Option<&'a str>,
-    /// Its position.
-    pub position: Position,
+    position: Position,
     after: Position,
     through: Position,
     count: u64,
@@ -79,7 +78,7 @@ impl Lines {
             let Item { after, through, count, .. } = item;
             match (item.r#type, item.reason) {
                 ("event", _) => {
-                    let payload = BASE64_STANDARD.decode(item.payload)?.into();
+                    let payload = games::payload_of(BASE64_STANDARD.decode(item.payload)?).into();
                     let event = Event {
                         position: item.position,
                         id: item.id.parse()?,

@@ -15,6 +15,7 @@ mod clients;
 mod clock;
 mod conductor;
 mod folders;
+mod games;
 mod journal;
 mod keeper;
 mod layout;
@@ -36,6 +37,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use murmuration::ModuleSource;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,6 +75,10 @@ pub struct SwarmArgs {
     /// Run this `murmuration` program as the peers, unmodified, in place of the lab's own peer.
     #[arg(long, value_name = "FILE")]
     pub program: Option<PathBuf>,
+    /// Give the world this module, and make each call its move `["put", BASE64]`. A peer whose hash of the
+    /// state differs from another's fails the run.
+    #[arg(long, value_name = "FILE")]
+    pub game: Option<PathBuf>,
     /// What delays, loses and caps the peers' packets.
     #[arg(long, value_enum, default_value_t = Shaping::Scenario)]
     pub network: Shaping,
@@ -165,6 +171,10 @@ impl SwarmArgs {
             scenario.clients.is_none_or(|it| it.per_member == 0.0),
             "only the simulator models clients; set `clients.per_member` to 0, and raise `clients.sample`"
         );
+        ensure!(
+            self.game.is_none() || scenario.clients.is_none(),
+            "the swarm's clients play no game; leave out --game, or the scenario's clients"
+        );
         // Real peers are given no tickets, without which stale contacts need lasting ones.
         scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);
         let schedule = Schedule::new(&scenario);
@@ -196,7 +206,8 @@ impl SwarmArgs {
     async fn record(&self, setting: Setting) -> anyhow::Result<History> {
         let Setting { schedule, runner, layout, time_socket, router } = setting;
         let (machine, start_unix_us) = (runner.machine, runner.start_unix_us);
-        let folders = Folders::new(self.dir.clone(), self.data.clone())?;
+        let mut folders = Folders::new(self.dir.clone(), self.data.clone())?;
+        folders.game = self.game.clone().map(|it| ModuleSource::File(it).read()).transpose()?;
         let program = self.program.as_ref().map(std::path::absolute).transpose()?;
         let meter = Arc::new(Mutex::new(Meter::new(machine)));
         let mut scribe = Scribe::new(Recorder::new(&schedule, runner), meter.clone());
@@ -220,6 +231,7 @@ impl SwarmArgs {
             Some(failure) = keepers.join_next() => failure??,
         }
         keepers.join_all().await.into_iter().collect::<anyhow::Result<()>>()?;
+        stage.games.iter().for_each(|games| stage.note(games.summary()));
         stage.dictate(Dictation::End);
         scribe.join().expect("the scribe does not panic")
     }

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use super::clock::Clock;
 use super::folders::Folders;
+use super::games::Games;
 use super::lines::Lines;
 use super::meter::Meter;
 use super::router::Router;
@@ -33,6 +34,8 @@ pub struct Stage {
     pub router: Option<Arc<Router>>,
     /// What reads the peers' streams.
     pub lines: Arc<Lines>,
+    /// What the peers' games have said, if the world has a module.
+    pub games: Option<Games>,
     clock: OnceLock<Clock>,
     meter: Arc<Mutex<Meter>>,
     scribe: mpsc::Sender<Dictation>,
@@ -52,6 +55,7 @@ impl Stage {
         let (live, lines, clock) = (watch::Sender::new(0), Arc::default(), OnceLock::new());
         Arc::new(Self {
             audience: Audience::of(&schedule.scenario),
+            games: folders.game.as_ref().map(|_| Games::default()),
             schedule,
             folders,
             machine,

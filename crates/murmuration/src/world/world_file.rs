@@ -161,7 +161,7 @@ impl WorldFile {
     }
 
     /// The file that it was loaded from or saved to, if any.
-    pub(crate) fn path(&self) -> Option<PathBuf> {
+    pub fn path(&self) -> Option<PathBuf> {
         if let Place::File(path) = &*lock(&self.home) { Some(path.clone()) } else { None }
     }
 

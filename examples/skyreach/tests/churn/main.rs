@@ -12,8 +12,8 @@ use murmuration::{
     CheckpointId, Contact, Delivery, EventId, Gap, MAX_PAYLOAD_BYTES, Node, Options, Position,
     WorldFile,
 };
-use murmuration_game::{GameError, News, SNAPSHOT_STEP, Wait};
-use skyreach::{Bot, Game};
+use murmuration_game::{GameError, News, SNAPSHOT_STEP, Session, Wait};
+use skyreach::{Bot, Economy, MODULE};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -70,6 +70,7 @@ impl World {
     fn new() -> Self {
         let (mut file, _) = WorldFile::generate();
         file.world.round_ms = 50;
+        file.world.set_module(blake3::hash(MODULE).into());
         let (claims, contacts, players) = Default::default();
         Self { file, folder: TempDir::new().unwrap(), claims, contacts, players }
     }
@@ -86,6 +87,7 @@ impl World {
             Options::new(self.file.clone(), self.folder.path().join(name.to_string()));
         options.retention_bytes = 4 << 20;
         options.found = self.contacts.is_empty();
+        options.game = options.found.then(|| MODULE.into());
         options.listen = ([127, 0, 0, 1], 0).into();
         match self.contacts.get(&name) {
             Some(contact) => options.listen = contact.addr,
@@ -164,8 +166,8 @@ impl World {
 /// One player's game and bot. It claims the world hash after every single event.
 async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -> GameError {
     let own_newest = node.snapshots().last().map_or(Position(0), |it| it.position);
-    let (mut game, mut bot) =
-        (Game::new(node.clone()).unwrap(), Bot::new(node.id(), fastrand::u64(..)));
+    let mut game = Session::<Economy>::new(node.clone()).unwrap();
+    let mut bot = Bot::new(game.player(), fastrand::u64(..));
     let mut stream = node.subscribe(own_newest);
     let mut moves = tokio::time::interval(Duration::from_millis(20));
     loop {
@@ -205,7 +207,7 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
             Ok(_) => continue,
             Err(over) => return over,
         }
-        let (position, hash) = (game.position(), game.state().hash());
+        let (position, hash) = (game.position(), game.view().hash().into());
         claims.lock().unwrap().hash(position, hash);
         progress.position.store(position.0, SeqCst);
     }

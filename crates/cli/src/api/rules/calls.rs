@@ -1,0 +1,237 @@
+//! Moves, reads of the state, commitments and activations.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use murmuration::{Coded, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused};
+use murmuration_game::{Activation, GameError, Outcome, View, Wait};
+use murmuration_module::Field;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::runner::{Board, Order};
+use crate::api::publish::Source;
+use crate::api::request::{self, Upload};
+use crate::api::{Api, ApiError, Shared};
+use crate::{Payload, Problem, Turn};
+
+/// Room for a showdown's name and value.
+const MAX_COMMITMENT_BYTES: usize = 16 << 10;
+/// Room for a module in base64.
+const MAX_ACTIVATION_BYTES: usize = MAX_MODULE_BYTES / 3 * 4 + 4096;
+/// How long a call waits for a game that has yet to catch up. Compiling a module takes a few seconds.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A migration may be long, and runs twice.
+const ACTIVATION_PATIENCE: Duration = Duration::from_secs(300);
+/// A row's name in JSON takes up to this much more than its key in the store.
+const ROW_BYTES: usize = 24;
+
+impl From<GameError> for ApiError {
+    fn from(error: GameError) -> Self {
+        match error {
+            GameError::Stopped(stopped) => stopped.into(),
+            GameError::BadRequest(why) => Self::bad_request(why),
+            GameError::InUse => no_game("the program that this peer is in runs its game; ask that"),
+            error => Self::unavailable(error.code(), error),
+        }
+    }
+}
+
+fn no_game(why: &str) -> ApiError {
+    ApiError::new(StatusCode::CONFLICT, "no_game", why)
+}
+
+impl Api {
+    pub(super) fn require_module(&self) -> Result<(), ApiError> {
+        self.game.has_module().then_some(()).ok_or_else(|| {
+            no_game("this world has no module of rules; found one with --game, or see `murmuration game activate`")
+        })
+    }
+
+    /// Waits until `read` finds something on the board.
+    async fn consult<T>(&self, mut read: impl FnMut(&Board) -> Option<T>) -> Result<T, ApiError> {
+        let (mut board, mut found) = (self.game.board.clone(), None);
+        let is_over = |it: &Board| {
+            found = read(it).filter(|_| it.ended.is_none());
+            found.is_some() || it.ended.is_some()
+        };
+        _ = timeout(PATIENCE, board.wait_for(is_over)).await;
+        found.ok_or_else(|| match &*board.borrow() {
+            Board { ended: Some(why), .. } => why.clone().into(),
+            Board { waiting, .. } => {
+                let why = waiting.as_ref().map_or("it is behind its peer", |it| &it.1);
+                ApiError::unavailable("game_waits", format!("the game is not ready: {why}"))
+            }
+        })
+    }
+
+    async fn order<T>(
+        &self,
+        order: impl FnOnce(oneshot::Sender<Result<T, GameError>>) -> Order,
+    ) -> Result<Option<T>, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        if self.game.orders.send(order(reply)).await.is_err() {
+            return self.consult(|_| None).await;
+        }
+        let answer = timeout(ACTIVATION_PATIENCE, answer).await.ok().and_then(Result::ok);
+        Ok(answer.transpose()?)
+    }
+}
+
+fn turn(outcome: Outcome, Position(position): Position, id: Option<String>) -> Json<Turn> {
+    let (ok, reason) = match outcome {
+        Outcome::Taken => (Some(true), None),
+        Outcome::Illegal(reason) => (Some(false), Some(reason)),
+        Outcome::Forgotten => (None, Some("it has had its turn, too long ago to say how".into())),
+    };
+    Json(Turn { ok, reason, position, id })
+}
+
+fn not_known(message: String) -> ApiError {
+    let error = ApiError::from(PublishError::Unknown);
+    ApiError { problem: Problem { message, ..error.problem }, ..error }
+}
+
+/// A move is an event whose payload is its JSON, so its key and its refusals are those of any event.
+pub(in crate::api) async fn play(
+    State(api): Shared,
+    caller: Source,
+    headers: HeaderMap,
+    mut body: Upload,
+) -> Result<Json<Turn>, ApiError> {
+    let json = body.bytes(MAX_PAYLOAD_BYTES, |size| size).await?.ok_or(Refused::TooLarge)?;
+    let json = json.slice_ref(json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json).trim_ascii());
+    serde_json::from_slice::<&RawValue>(&json).map_err(|why| {
+        ApiError::bad_request(format!("a move is JSON, such as [\"claim\", 7]: {why}"))
+    })?;
+    api.require_module()?;
+    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    let is_key_new = headers.get("idempotency-key-is-new").is_some_and(|it| it == "true");
+    let topic = api.consult(|board| {
+        let is_stuck = matches!(board.waiting, Some((Wait::Rules | Wait::Desync, _)));
+        let manifest = board.view.manifest().filter(|_| board.is_named && !is_stuck)?;
+        Some(manifest.topics.first().and_then(|it| it.parse().ok()))
+    });
+    let topic = topic.await.map_err(|refusal| match key.filter(|_| !is_key_new) {
+        // A refusal would speak for earlier calls with that key.
+        Some(_) => not_known(format!("{}; repeat the move with its key", refusal.problem.message)),
+        None => refusal,
+    })?;
+    let accepted = api.publish(&caller, Post { topic, payload: json }, key, is_key_new)?.await?;
+    let position = Position(accepted.position);
+    let outcome = api.consult(|board| {
+        let passed = || (board.passed >= position).then_some(Outcome::Forgotten);
+        board.feed.outcome(position).cloned().or_else(passed)
+    });
+    let outcome = outcome.await.map_err(|refusal| {
+        let why = refusal.problem.message;
+        not_known(format!("the move is at position {position}, and its outcome is not known yet; {why}"))
+    })?;
+    Ok(turn(outcome, position, Some(accepted.id)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wanted {
+    #[serde(default)]
+    path: String,
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
+pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
+    let Wanted { path: text, after, limit } = request::query(&uri)?;
+    api.require_module()?;
+    let (view, cursor) = api
+        .consult(|board| {
+            let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
+            let is_back = board.view.module().is_some() && board.view.position() >= api.game.resumed_at;
+            (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
+        })
+        .await?;
+    let parts = text.strip_prefix('/').unwrap_or(&text).split_terminator('/');
+    let path = Vec::from_iter(parts.map(|it| it.replace("~1", "/").replace("~0", "~")));
+    let is_table = matches!(&path[..], [field] if view.state().field(field) == Some(Field::Table));
+    let page = (after.is_some() || limit.is_some()).then_some((after, limit.unwrap_or(usize::MAX)));
+    if page.is_some() && !is_table {
+        return Err(ApiError::bad_request("`after` and `limit` need the `path` of a table"));
+    }
+
+    // Writing out a large state takes a while, and as much memory as the state has.
+    let task = tokio::task::spawn_blocking(move || {
+        let room = api.memory.lasting(size_at_most(&view, &path, page.as_ref()))?;
+        let value = match page {
+            Some((after, limit)) => {
+                let rows = view.state().rows_between(&path[0], after.as_deref(), None).take(limit);
+                let rows = rows.map(|(row, json)| format!("{}:{json}", serde_json::json!(row)));
+                format!("{{{}}}", Vec::from_iter(rows).join(","))
+            }
+            None => view.state().value_at(&path).ok_or_else(|| {
+                let at = view.position();
+                ApiError::not_found(format!("the state has nothing at {text:?} at position {at}; a path is like land/7/owner"))
+            })?,
+        };
+        let (position, hash, time_ms) = (view.position(), hex::encode(view.hash()), view.time().as_millis());
+        let mut json = value;
+        json.insert_str(0, &format!(
+            r#"{{"position":{position},"hash":"{hash}","time_ms":{time_ms},"cursor":"{cursor}","value":"#
+        ));
+        json.push('}');
+        Ok::<_, ApiError>(room.hold(json))
+    });
+    let json = task.await.expect("reading a state does not panic")?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+fn size_at_most(view: &View, path: &[String], page: Option<&(Option<String>, usize)>) -> usize {
+    let state = view.state();
+    match (path, path.first().and_then(|it| state.field(it))) {
+        ([], _) => state.store().bytes() as usize + state.store().len() * ROW_BYTES,
+        (_, Some(Field::Plain(json))) => json.len(),
+        ([table], _) => {
+            let (after, limit) = page.map_or((None, usize::MAX), |it| (it.0.as_deref(), it.1));
+            let rows = state.rows_between(table, after, None).take(limit);
+            rows.map(|(row, json)| row.len() + json.len() + ROW_BYTES).sum()
+        }
+        ([table, row, ..], _) => state.row(table, row).map_or(0, str::len),
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Commitment {
+    name: String,
+    value: Box<RawValue>,
+}
+
+pub(in crate::api) async fn commit(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+    let Commitment { name, value } = body.json(MAX_COMMITMENT_BYTES).await?;
+    api.require_module()?;
+    api.consult(|board| board.waiting.is_none().then_some(())).await?;
+    let made = api.order(|reply| Order::Commit(name, value.get().into(), reply)).await?;
+    made.map(|()| StatusCode::NO_CONTENT).ok_or_else(|| not_known("the game has stopped".into()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Patch {
+    module: Payload,
+    owner_key: String,
+    #[serde(default)]
+    rescue: bool,
+}
+
+pub(in crate::api) async fn activate(State(api): Shared, mut body: Upload) -> Result<Json<Turn>, ApiError> {
+    let Patch { module: Payload(module), owner_key, rescue } = body.json(MAX_ACTIVATION_BYTES).await?;
+    let order = Box::new((owner_key.parse().map_err(ApiError::bad_request)?, Activation { module, rescue }));
+    let (outcome, position) = api.order(|reply| Order::Activate(order, reply)).await?.ok_or_else(|| {
+        not_known("the activation has not had its turn yet; `murmuration status` shows the world's module".into())
+    })?;
+    Ok(turn(outcome, position, None))
+}

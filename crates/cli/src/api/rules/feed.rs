@@ -1,0 +1,127 @@
+//! The game's latest news, as the lines of a stream, and the outcomes of this peer's own moves among them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use murmuration::{Bytes, Position};
+use murmuration_game::{Cursor, Outcome};
+
+/// About 20 s of the reference workload.
+const MOST_BYTES: usize = 16 << 20;
+/// As long as an idempotency key lasts, so that a repeated move finds its outcome.
+const LONGEST: Duration = Duration::from_secs(600);
+/// What a line takes besides its text.
+const LINE_BYTES: usize = 96;
+/// Own outcomes outlast their lines up to this many, which is ten minutes of 200 moves a second.
+const MOST_OUTCOMES: usize = 120_000;
+
+const LOST: &str = "{\"type\":\"gap\",\"reason\":\"lost\"}\n";
+const LOADED: &str = "{\"type\":\"loaded\"}\n";
+
+#[derive(Default)]
+pub(super) struct Feed {
+    lines: VecDeque<Line>,
+    /// How many came before those.
+    dropped: u64,
+    bytes: usize,
+    /// It has all of the world's news after this.
+    pub start: Cursor,
+    outcomes: BTreeMap<Position, Outcome>,
+}
+
+struct Line {
+    /// That of the last of the world's news, up to and with this line.
+    cursor: Cursor,
+    at: Instant,
+    text: Bytes,
+}
+
+/// How far one stream has got.
+pub(super) struct Reading {
+    cursor: Cursor,
+    /// The number of its next line, once it has found its place.
+    next: Option<u64>,
+}
+
+impl Reading {
+    pub fn after(cursor: Cursor) -> Self {
+        Self { cursor, next: None }
+    }
+}
+
+impl Feed {
+    /// The last of the world's news.
+    pub fn cursor(&self) -> Cursor {
+        self.lines.back().map_or(self.start, |it| it.cursor)
+    }
+
+    /// A stream of what comes from now on.
+    pub fn tail(&self) -> Reading {
+        Reading { cursor: self.cursor(), next: Some(self.dropped + self.lines.len() as u64) }
+    }
+
+    /// The state has been replaced by one that includes the news up to `cursor`.
+    pub fn restart(&mut self, cursor: Cursor) {
+        // With one more, even a stream that had read every line must find its place again.
+        self.dropped += self.lines.len() as u64 + 1;
+        (self.lines, self.bytes, self.start) = (VecDeque::new(), 0, cursor);
+    }
+
+    pub fn push(&mut self, cursor: Cursor, text: Bytes, at: Instant) {
+        self.bytes += LINE_BYTES + text.len();
+        self.lines.push_back(Line { cursor, at, text });
+        while let Some(old) =
+            self.lines.pop_front_if(|it| self.bytes > MOST_BYTES || at - it.at > LONGEST)
+        {
+            self.bytes -= LINE_BYTES + old.text.len();
+            (self.dropped, self.start) = (self.dropped + 1, old.cursor);
+        }
+    }
+
+    pub fn settle(&mut self, position: Position, outcome: Outcome) {
+        self.outcomes.insert(position, outcome);
+        if self.outcomes.len() > MOST_OUTCOMES {
+            self.outcomes.pop_first();
+        }
+    }
+
+    pub fn outcome(&self, position: Position) -> Option<&Outcome> {
+        self.outcomes.get(&position)
+    }
+
+    /// A stream's next lines, up to about `room` bytes.
+    pub fn read(&self, reading: &mut Reading, room: usize) -> Vec<u8> {
+        let mut text = Vec::new();
+        let known = reading.next.and_then(|it| it.checked_sub(self.dropped));
+        let mut index = known.map_or_else(|| self.seek(reading, &mut text), |it| it as usize);
+        while let Some(line) = self.lines.get(index).filter(|_| text.len() < room) {
+            let before = index.checked_sub(1).map_or(self.start, |it| self.lines[it].cursor);
+            // A peer that is behind the stream goes over news that the stream has had.
+            let is_new = line.cursor > reading.cursor;
+            if is_new && before != reading.cursor {
+                // The stream has had news of another history.
+                text.extend([LOST, LOADED].concat().as_bytes());
+            }
+            if is_new || before == reading.cursor {
+                text.extend_from_slice(&line.text);
+                reading.cursor = line.cursor;
+            }
+            index += 1;
+        }
+        reading.next = Some(self.dropped + index as u64);
+        text
+    }
+
+    /// Where a stream goes on that is new, or whose next line is gone.
+    fn seek(&self, reading: &mut Reading, text: &mut Vec<u8>) -> usize {
+        if reading.cursor < self.start {
+            text.extend(LOST.as_bytes());
+            reading.cursor = self.start;
+        }
+        // The changes that followed that news may be gone.
+        if reading.cursor == self.start {
+            text.extend(LOADED.as_bytes());
+        }
+        self.lines.partition_point(|it| it.cursor < reading.cursor)
+    }
+}

@@ -1,0 +1,64 @@
+//! The game's news, as an endless stream of JSON lines.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::Uri;
+use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream::{self, StreamExt};
+use murmuration_game::Cursor;
+use serde::Deserialize;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::feed::Reading;
+use super::runner::Board;
+use crate::api::{ApiError, Shared, request};
+use crate::server::IsStream;
+
+/// A stream takes no more lines at once than fill this.
+const CHUNK_BYTES: usize = 56 << 10;
+const HEARTBEAT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize)]
+struct Start {
+    after: Option<String>,
+}
+
+pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
+    let after: Option<Cursor> = request::query::<Start>(&uri)?.after.map(|it| it.parse()).transpose()?;
+    api.require_module()?;
+    let (room, board) = (api.memory.lasting(2 * CHUNK_BYTES)?, api.game.board.clone());
+    if let Some(why) = &board.borrow().ended {
+        return Err(why.clone().into());
+    }
+    let reading = after.map_or_else(|| board.borrow().feed.tail(), Reading::after);
+    let chunks = stream::unfold((board, reading, room), async |mut stream| {
+        Some((Ok::<_, Infallible>(next_lines(&mut stream.0, &mut stream.1).await?), stream))
+    });
+    // It reads nothing until its connection has moved to the streams' thread.
+    let moved = stream::once(tokio::task::yield_now()).flat_map(|()| stream::empty());
+    let headers =
+        [(CONTENT_TYPE, "application/x-ndjson"), (CACHE_CONTROL, "no-store"), (CONNECTION, "close")];
+    Ok((headers, Extension(IsStream), Body::from_stream(moved.chain(chunks))).into_response())
+}
+
+/// There are none once the game has stopped.
+async fn next_lines(board: &mut watch::Receiver<Board>, reading: &mut Reading) -> Option<Vec<u8>> {
+    let mut text = Vec::new();
+    let has_more = |it: &Board| {
+        // Until the state is loaded, the feed cannot tell where it will begin.
+        if it.view.module().is_some() {
+            text = it.feed.read(reading, CHUNK_BYTES);
+        }
+        !text.is_empty() || it.ended.is_some()
+    };
+    match timeout(HEARTBEAT, board.wait_for(has_more)).await.map(drop) {
+        Ok(()) => Some(text).filter(|it| !it.is_empty()),
+        Err(_) => Some(b"{\"type\":\"heartbeat\"}\n".into()),
+    }
+}

@@ -1,0 +1,216 @@
+//! The thread that has the daemon's session. It takes the news, and posts what requests read on a board.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use murmuration::{Node, OwnerKey, Position};
+use murmuration_game::{
+    Activation, GameError, JsonSession, MoveId, News, Opening, Outcome, View, Wait,
+};
+use tokio::sync::{mpsc, oneshot, watch};
+use tracing::{debug, error, info, warn};
+
+use super::feed::Feed;
+use crate::GameReport;
+
+/// Requests get their turn after this many pieces of news.
+const MOST_AT_ONCE: usize = 512;
+/// Any player may be able to make a rule fail, so not each failure is logged.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// What a program that embeds the daemon does with each piece of news, and the state just after it.
+pub(crate) type Screen = Arc<dyn Fn(&News, &View) + Send + Sync>;
+
+type Reply<T> = oneshot::Sender<Result<T, GameError>>;
+
+pub(super) enum Order {
+    Commit(String, Vec<u8>, Reply<()>),
+    Activate(Box<(OwnerKey, Activation)>, Reply<(Outcome, Position)>),
+}
+
+/// The game, as far as it has got.
+#[derive(Default)]
+pub(super) struct Board {
+    pub view: View,
+    pub feed: Feed,
+    /// Every move up to this position has had its turn.
+    pub passed: Position,
+    /// Why the state is not up to date, unless it is.
+    pub waiting: Option<(Wait, String)>,
+    /// Whether the rules would count a move for this peer's account.
+    pub is_named: bool,
+    pub ended: Option<GameError>,
+    failures: u64,
+    last_failure: Option<String>,
+}
+
+/// The daemon's session, which closes when this is dropped.
+pub(crate) struct Runner {
+    pub(super) board: watch::Receiver<Board>,
+    pub(super) orders: mpsc::Sender<Order>,
+    /// How far the peer had got before. An earlier run may have shown the state of that position.
+    pub(super) resumed_at: Position,
+    is_founded_with_module: bool,
+}
+
+impl Runner {
+    pub fn start(node: &Node, screen: Option<Screen>) -> std::io::Result<Self> {
+        let waiting = Some((Wait::Joining, "the game is starting".into()));
+        let (post, board) = watch::channel(Board { waiting, ..Board::default() });
+        let (orders, queue) = mpsc::channel(16);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let opened = JsonSession::open(node.clone(), Opening { repairs: false, ..Opening::default() });
+        std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
+            let outcome = opened.and_then(|session| {
+                let (activations, warned) = Default::default();
+                let desk = Desk { session, post: &post, screen, activations, warned };
+                runtime.block_on(desk.run(queue))
+            });
+            if let Err(why) = outcome {
+                if !matches!(why, GameError::Stopped(_) | GameError::InUse) {
+                    error!("the game has stopped, and the peer goes on without it: {why}");
+                }
+                post.send_modify(|board| board.ended = Some(why));
+            }
+        })?;
+        let is_founded_with_module = node.world().module().is_some();
+        Ok(Self { board, orders, resumed_at: node.place().position, is_founded_with_module })
+    }
+
+    /// Whether the world plays by a module, as far as this peer knows.
+    pub fn has_module(&self) -> bool {
+        self.is_founded_with_module || self.board.borrow().view.module().is_some()
+    }
+
+    /// There is none in a world with no module, or if the program that embeds the daemon has the session.
+    pub fn report(&self) -> Option<GameReport> {
+        let has_module = self.has_module();
+        let board = self.board.borrow();
+        let (state, reason) = match (&board.ended, &board.waiting) {
+            (Some(GameError::InUse), _) => return None,
+            _ if !has_module => return None,
+            (Some(why), _) => ("stopped".into(), why.to_string()),
+            (None, Some((cause, words))) => (name_of(*cause), words.clone()),
+            (None, None) => ("ready".into(), "the state is up to date".into()),
+        };
+        let (view, failures, last_failure) =
+            (board.view.clone(), board.failures, board.last_failure.clone());
+        drop(board);
+        Some(GameReport {
+            state,
+            reason,
+            module: view.module().map(|it| it.to_string()),
+            version: view.manifest().map(|it| it.version),
+            position: view.position().0,
+            hash: view.module().map(|_| hex::encode(view.hash())),
+            entries: view.state().store().len() as u64,
+            bytes: view.state().store().bytes(),
+            failures,
+            last_failure,
+        })
+    }
+}
+
+fn name_of(cause: Wait) -> String {
+    serde_json::json!(cause).as_str().unwrap_or_default().into()
+}
+
+struct Desk<'a> {
+    session: JsonSession,
+    post: &'a watch::Sender<Board>,
+    screen: Option<Screen>,
+    activations: Vec<(MoveId, Reply<(Outcome, Position)>)>,
+    warned: Option<Instant>,
+}
+
+impl Desk<'_> {
+    async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> Result<(), GameError> {
+        loop {
+            // A restart then gives again all that the feed has now.
+            self.session.hold(Some(self.post.borrow().feed.start));
+            tokio::select! {
+                order = orders.recv() => match order {
+                    Some(order) => self.obey(order),
+                    None => return Ok(()),
+                },
+                news = self.session.next() => self.take(news?)?,
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Commit(name, value, reply) => _ = reply.send(self.session.commit(&name, &value)),
+            Order::Activate(order, reply) => match self.session.activate(&order.0, order.1) {
+                Ok(id) => self.activations.push((id, reply)),
+                Err(why) => _ = reply.send(Err(why)),
+            },
+        }
+    }
+
+    /// Posts this news and all that is ready with it at once, so that the state is never ahead of the feed.
+    fn take(&mut self, first: News) -> Result<(), GameError> {
+        let (mut batch, mut next) = (Vec::new(), Ok(Some(first)));
+        while let Ok(Some(news)) = next {
+            self.screen.iter().for_each(|show| show(&news, self.session.view()));
+            self.log(&news);
+            let mut line = serde_json::to_vec(&news).expect("news has JSON");
+            line.push(b'\n');
+            batch.push((news, self.session.cursor(), line.into_boxed_slice().into()));
+            next = match batch.len() < MOST_AT_ONCE {
+                true => self.session.next_timeout(Duration::ZERO),
+                false => Ok(None),
+            };
+        }
+        let (view, now, me) = (self.session.view().clone(), Instant::now(), self.session.node().id());
+        let mut settled = Vec::new();
+        self.post.send_modify(|board| {
+            // More news of the last position may be waiting.
+            board.passed = view.position() - u64::from(batch.len() == MOST_AT_ONCE);
+            (board.view, board.is_named) = (view, self.session.is_named());
+            for (news, cursor, line) in batch {
+                match news {
+                    News::Loaded(_) => {
+                        board.feed.restart(cursor);
+                        continue;
+                    }
+                    News::Settled { id, outcome, position, .. } => {
+                        settled.push((id, outcome, position));
+                        continue;
+                    }
+                    News::Move { position, event, outcome, .. } if event.broadcaster == me => {
+                        board.feed.settle(position, outcome)
+                    }
+                    News::Failed(words) => {
+                        (board.failures, board.last_failure) = (board.failures + 1, Some(words))
+                    }
+                    News::Waiting(cause, words) => board.waiting = Some((cause, words)),
+                    News::Ready => board.waiting = None,
+                    _ => {}
+                }
+                board.feed.push(cursor, line, now);
+            }
+        });
+        for (id, outcome, position) in settled {
+            if let Some((_, reply)) = self.activations.extract_if(.., |it| it.0 == id).next() {
+                _ = reply.send(Ok((outcome, position)));
+            }
+        }
+        next.map(drop)
+    }
+
+    fn log(&mut self, news: &News) {
+        match news {
+            News::Failed(words) if self.warned.is_none_or(|it| it.elapsed() >= WARN_EVERY) => {
+                self.warned = Some(Instant::now());
+                warn!(?words, "a rule failed, and changed nothing");
+            }
+            News::Logged(line) => debug!(?line, "a rule logged"),
+            News::Patched(version) => info!(version, "the world's rules were patched"),
+            News::Unsaved(why) => warn!("a snapshot of the game was not written: {why}"),
+            News::Waiting(Wait::Desync, words) => error!("the game waits: {words}"),
+            News::Waiting(Wait::Gap | Wait::Rules, words) => info!("the game waits: {words}"),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! `murmuration game`: building a world's rules, and patching them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::HumanBytes;
+use murmuration::{Bytes, ModuleSource, OwnerKey, WorldFile};
+use murmuration_cli::Addresses;
+use murmuration_module::{Manifest, Module};
+use serde_json::json;
+
+use super::{Output, Peer, shell_word};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the module of a game's rules, for --game
+    Build(Build),
+    /// Have a running world play by another module, from one position on; this needs the owner's key
+    Activate(Activate),
+}
+
+#[derive(clap::Args)]
+pub struct Build {
+    /// A Rust crate's folder, or a .js or .ts file whose default export extends Game
+    rules: PathBuf,
+
+    /// Where to write the module
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Activate {
+    /// The file from `murmuration game build`
+    module: PathBuf,
+
+    /// The world's file [default: the one that the peer in --data runs]
+    #[arg(long, value_name = "FILE", env = "MURMURATION_WORLD")]
+    world: Option<PathBuf>,
+
+    /// The owner's key [default: the world file's name, with .owner-key]
+    #[arg(long, value_name = "FILE")]
+    owner_key: Option<PathBuf>,
+
+    /// For a game that is stuck: go on from where it stuck, and give up every move since
+    #[arg(long)]
+    rescue: bool,
+
+    #[command(flatten)]
+    peer: Peer,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Build(build) => build.run(output),
+            Self::Activate(activate) => activate.run(output).await,
+        }
+    }
+}
+
+/// Reads a module's file. Unless `is_known` says that a world has it already, it must start.
+pub fn read(path: &Path, is_known: impl FnOnce(&[u8]) -> bool) -> anyhow::Result<Bytes> {
+    ensure!(
+        !path.is_dir(),
+        "{} is a folder; give the file that `murmuration game build` makes of it",
+        path.display()
+    );
+    let module = ModuleSource::from(path).read()?;
+    if !is_known(&module) {
+        try_out(&module).with_context(|| format!("cannot use {}", path.display()))?;
+    }
+    Ok(module)
+}
+
+/// No world should be founded on rules that could never begin.
+fn try_out(module: &[u8]) -> anyhow::Result<Manifest> {
+    let played = murmuration_game::run_script(Module::load, module, None, &[])?;
+    Ok(played.view.manifest().expect("a game that has started has one").clone())
+}
+
+impl Build {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let (rules, out) = (&self.rules, &self.out);
+        std::fs::metadata(rules).with_context(|| format!("cannot read {}", rules.display()))?;
+        let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
+        let cannot_write = || format!("cannot write {}", out.display());
+        ensure!(!out.is_dir(), "{} is a folder; --out takes a file, such as game.wasm", out.display());
+        // A slip of the hand must not replace a source or a world's file.
+        ensure!(
+            std::fs::read(out).map_or(true, |it| it.is_empty() || it.starts_with(b"\0asm")),
+            "{} exists and is no module; choose another --out",
+            out.display()
+        );
+        std::fs::create_dir_all(folder).with_context(cannot_write)?;
+
+        let module = match rules.extension().and_then(|it| it.to_str()) {
+            _ if rules.is_dir() => murmuration_rules::build(rules, None)?,
+            _ if rules.ends_with("Cargo.toml") => murmuration_rules::build(&rules.with_file_name("."), None)?,
+            Some("js" | "mjs" | "ts" | "mts") => murmuration_script::build(rules)?,
+            Some("rs") => bail!("name the crate's folder, which has its Cargo.toml"),
+            _ => bail!(
+                "cannot build {}; rules are a Rust crate's folder, or a .js or .ts file",
+                rules.display()
+            ),
+        };
+        let Manifest { version, tables, .. } = try_out(&module)?;
+        std::fs::write(out, &module).with_context(cannot_write)?;
+        let (hash, word) = (blake3::hash(&module).to_string(), shell_word(out));
+        Ok(output.print(
+            &json!({ "out": out.to_string_lossy(), "module": hash, "bytes": module.len(), "version": version, "tables": tables }),
+            format_args!(
+                "Wrote {word}: version {version} of the rules, {}, hash {hash:.16}. Start a world with:\n  \
+                 murmuration host --game {word}",
+                HumanBytes(module.len() as u64)
+            ),
+        )?)
+    }
+}
+
+impl Activate {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let client = self.peer.client()?;
+        ensure!(
+            client.is_local(),
+            "the peer is given the owner's key, so it must be on this machine; run this there, or join the world from here"
+        );
+        let running = || Addresses::read(self.peer.data.as_ref()?).ok()?.world;
+        let beside = || self.world.clone().or_else(running).map(|it| WorldFile::owner_key_path(&it));
+        let advice = "this needs the owner's key; pass --owner-key";
+        let key = OwnerKey::load(&self.owner_key.clone().or_else(beside).context(advice)?);
+        let (key, module) = (key.context(advice)?, read(&self.module, |_| true)?);
+        let turn = client.activate(module, &key, self.rescue).await?;
+        let why = turn.reason.as_deref().unwrap_or_default();
+        ensure!(turn.ok != Some(false), "the world keeps its rules: {why}");
+        ensure!(turn.ok.is_some(), "{why}; `murmuration status` shows the world's module");
+        let text = format!("The world plays by these rules from position {}.", turn.position);
+        Ok(output.print(&turn, text)?)
+    }
+}

@@ -1,0 +1,6 @@
+//! Rules run natively over the host's own store.
+
+mod host;
+mod patches;
+mod tables;
+mod values;
