@@ -44,7 +44,7 @@ fn a_later_certificate_takes_a_keys_account_away_and_the_earlier_does_not_bring_
     bob.pay([3]);
     until!(ann, bob => ann.game.state().payments() == 3);
     let expected = [("cat".into(), vec![1]), (bob.account(), vec![2, 3])];
-    assert_eq!(ann.game.state().paid, expected.into());
+    assert_eq!(ann.game.state().paid(), expected.into());
     bob.crash();
 
     let mut bob = start(options, as_cat);
@@ -71,7 +71,7 @@ fn after_a_ban(world: &World, account: Option<&str>) -> (Player, Node, [Certific
 fn pay_with_no_session(ann: &mut Player, bob: &Node) {
     until!(ann => bob.publish(r#"{"Pay": 2}"#).wait().is_ok());
     until!(ann => ann.game.state().payments() >= 2);
-    assert_eq!(ann.game.state().paid["cat"], [1], "it has paid as its old account");
+    assert_eq!(ann.game.state().paid()["cat"], [1], "it has paid as its old account");
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn a_ban_that_is_lifted_leaves_a_key_the_account_that_it_is_certified_for() {
     let mut bob: Player = Player::new(bob);
     bob.pay([2]);
     until!(ann, bob => ann.game.state().payments() == 2);
-    assert_eq!(ann.game.state().paid["cat"], [1, 2]);
+    assert_eq!(ann.game.state().paid()["cat"], [1, 2]);
 }
 
 #[test]
@@ -138,5 +138,5 @@ fn a_player_shows_its_account_again_after_a_recovery_has_given_that_up() {
     until!(ann, bob => bob.has_waited_for(Wait::Recovery));
     bob.pay([3]);
     until!(ann, bob => bob.game.unsettled() == 0);
-    assert_eq!(bob.game.state().paid, [("Ann".into(), vec![1, 3])].into());
+    assert_eq!(bob.game.state().paid(), [("Ann".into(), vec![1, 3])].into());
 }

@@ -1,67 +1,55 @@
-//! The check for determinism passes sound rules, and catches planted faults.
+//! Scripts play a module with no network, and nothing that its rules do can make two runs differ.
 
-use std::collections::HashSet;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use murmuration_game::*;
-use serde::{Deserialize, Serialize};
+use test_games::odd::{self, Odd};
 
 use crate::bank::*;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Faulty {
-    seen: u64,
-    set: HashSet<u64>,
-    #[serde(skip)]
-    cache: u64,
-}
-
-impl Rules for Faulty {
-    type Move = String;
-    type Timer = ();
-
-    fn check(&self, _: &Context, _: &String) -> Result<(), Illegal> {
-        Ok(())
-    }
-
-    fn apply(&mut self, _: &mut Context, fault: String) {
-        self.cache += 1;
-        match fault.as_str() {
-            "clock" => self.seen = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(),
-            "hash order" => self.set.extend(0..100),
-            "cache" => self.seen = self.cache,
-            _ => {}
-        }
-    }
-}
+use crate::support::{BANK, BANK2};
 
 #[test]
-fn each_planted_fault_is_found_at_its_step() {
-    for (fault, words) in
-        [("clock", "second run"), ("hash order", "second run"), ("cache", "snapshot")]
-    {
-        let moves = ["fine", fault, "fine"].map(String::from);
-        let script =
-            moves.iter().fold(Script::default(), |script, it| script.play(player("ann"), it));
-        let error = check_determinism::<Faulty>(&script).unwrap_err().to_string();
-        assert!(error.contains("step 2") && error.contains(words), "{fault}: {error}");
+fn what_once_made_copies_drift_has_one_outcome() {
+    use odd::Move::*;
+
+    let module = test_games::module("odd");
+    let failing = [
+        (Clock, "time"),
+        (Add(300_000_000), "src/odd.rs:"),
+        (Divide(0.0), "in `ratio`: JSON has no inf"),
+        (Loop, "steps"),
+        (Recurse, "deep"),
+        (Hog, "memory"),
+    ];
+    let sound = [Global, Global, Cache, Cache, HashOrder, HashOrder, Add(1), Divide(4.0)];
+    let moves = failing.iter().map(|it| &it.0).chain(&sound);
+    // Each failure uses up some of the player's allowance.
+    let script = moves.fold(Script::<Odd>::default(), |script, it| {
+        script.play(player("ann"), it).wait(Duration::from_secs(600))
+    });
+    let checked = script.run(&module).unwrap();
+    for (outcome, (_, words)) in checked.outcomes.iter().zip(failing) {
+        assert!(matches!(outcome, Outcome::Illegal(why) if why.contains(words)), "{outcome:?}");
     }
+    let seen = vec![0, 0, 1, 1, 4_000_000_001];
+    assert_eq!(checked.state, Odd { seen, set: (0..100).collect(), ratio: 0.25, cache: 0 });
+    assert_eq!(script.run(&module).unwrap().digest, checked.digest);
 }
 
 #[test]
 fn a_script_has_timers_showdowns_and_patches() {
-    let (ann, second) = (player("ann"), Duration::from_secs(1));
+    let (ann, second, patch) = (player("ann"), Duration::from_secs(1), &**BANK2);
     let start = || Script::<Patched<Bank, Bank2>>::default();
-    let script = start().play(ann, &Patched::Old(Move::RingEvery(300, 9))).wait(second).activate();
-    let checked = check_determinism(&script.play(ann, &Patched::New(Move::Steal))).unwrap();
+    let script = start().play(ann, &Patched::Old(Move::RingEvery(300, 9))).wait(second).activate(patch);
+    let checked = script.play(ann, &Patched::New(Move::Steal)).run(&BANK).unwrap();
     assert_eq!(checked.outcomes, [Outcome::Taken, Outcome::Illegal("no".into())]);
     let new = checked.state.newest().unwrap();
-    assert_eq!((new.bank.rung.len(), new.since, new.taken), (3, (2, 0), 0));
+    assert_eq!((new.rings.len(), new.since, new.taken), (3, (2, 0), 0));
 
-    // After an auction the migration panics, which must stop the game.
+    // After an auction the migration panics.
     let script =
-        start().play(ann, &Patched::Old(Move::Auction(100))).commit(ann, "lot", b"7").wait(second);
-    let Patched::Old(bank) = check_determinism(&script).unwrap().state else { panic!() };
-    assert_eq!(bank.bids.unwrap(), [b"7"]);
-    assert!(matches!(check_determinism(&script.activate()), Err(GameError::Broken(_))));
+        start().play(ann, &Patched::Old(Move::Auction(100))).commit(ann, "lot", b"\xff7").wait(second);
+    let Patched::Old(bank) = script.run(&BANK).unwrap().state else { panic!() };
+    assert_eq!(bank.bids.unwrap(), [b"\xff7"]);
+    assert!(script.activate(patch).run(&BANK).unwrap_err().to_string().contains("planted"));
 }

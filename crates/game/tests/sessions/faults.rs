@@ -29,7 +29,7 @@ fn moves_keep_their_order_and_happen_once_wherever_a_crash_falls() {
     // More than a window, and more than the peer takes at once.
     bob.pay(coins.by_ref().take(10_000));
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
-    assert!(ann.game.state().paid[&bob.account()].iter().copied().eq(0..coins.start));
+    assert!(ann.game.state().paid()[&bob.account()].iter().copied().eq(0..coins.start));
     assert_eq!(ann.game.state(), bob.game.state());
 }
 
@@ -43,7 +43,7 @@ fn moves_that_a_busy_peer_refuses_are_sent_again_in_order() {
     ann.pay(0..500);
     until!(ann => ann.game.unsettled() == 0);
     assert!(crowd.into_iter().any(|it| it.wait().is_err()));
-    assert!(ann.game.state().paid[&ann.account()].iter().copied().eq(0..500));
+    assert!(ann.game.state().paid()[&ann.account()].iter().copied().eq(0..500));
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn an_outbox_that_is_restored_or_lost_doubles_no_move_and_swallows_none() {
     let mut ann: Player = world.start("ann", None);
     ann.pay([601]);
     until!(ann => ann.game.unsettled() == 0);
-    assert_eq!(ann.game.state().paid[&ann.account()], Vec::from_iter(1..602));
+    assert_eq!(ann.game.state().paid()[&ann.account()], Vec::from_iter(1..602));
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
     assert!(
         !bob.news.iter().any(|it| matches!(it, News::Move { position, .. } if position.0 <= 2))
     );
-    assert_eq!(bob.game.state().paid[&bob.account()], [1, 2]);
+    assert_eq!(bob.game.state().paid()[&bob.account()], [1, 2]);
 }
 
 /// Ann, and Bob, whose session has begun to repair his peer.
@@ -157,7 +157,7 @@ fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
     bob.pay([3]);
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
     assert_eq!(
-        bob.game.state().paid,
+        bob.game.state().paid(),
         [(ann.account(), vec![2]), (bob.account(), vec![1, 3])].into()
     );
     assert_eq!(ann.game.state(), bob.game.state());
@@ -175,7 +175,7 @@ fn a_backup_of_a_move_that_was_made_before_the_session_was_ready_does_not_double
     let mut ann: Player = world.start("ann", None);
     ann.pay([2]);
     until!(ann => ann.game.unsettled() == 0);
-    assert_eq!(ann.game.state().paid[&ann.account()], [1, 2]);
+    assert_eq!(ann.game.state().paid()[&ann.account()], [1, 2]);
 }
 
 #[test]
@@ -208,5 +208,5 @@ fn a_move_of_one_world_has_no_turn_in_another() {
     let mut ann: Player = second.start("ann", None);
     ann.pay([2]);
     until!(ann => ann.game.unsettled() == 0);
-    assert_eq!(ann.game.state().paid[&ann.account()], [2]);
+    assert_eq!(ann.game.state().paid()[&ann.account()], [2]);
 }

@@ -1,4 +1,4 @@
-//! The owner patches the rules at one position.
+//! The owner patches the rules at one position, and screens of any version go on if they can read the state.
 
 use murmuration::WorldFile;
 use murmuration_game::*;
@@ -9,69 +9,71 @@ use crate::support::*;
 type Both = Patched<Bank, Bank2>;
 
 #[test]
-fn every_game_migrates_at_one_position_and_an_unpatched_one_stops_there() {
-    let world = World::hosted();
+fn every_game_migrates_at_one_position_with_no_update_of_its_program() {
+    let (world, patch) = (World::hosted(), BANK2.clone());
     let mut ann = world.start::<Both>("ann", None);
     let mut bob = world.start::<Bank>("bob", Some(ann.node()));
     let mut coins = 0..;
     until!(ann, bob => (bob.pay(coins.next()), bob.outcomes().len() > 20).1);
     assert!(matches!(ann.game.state(), Patched::Old(_)));
-    until!(ann => ann.game.activate(&world.owner).is_ok());
-    until!(ann, bob => bob.game.play(&Move::Pay(coins.start)).map(|_| coins.next()).is_err());
-    until!(bob => matches!(bob.error, Some(GameError::NeedsUpdate { needs: 2, has: 1 })));
-    let (before, activation) = (bob.game.state().payments(), bob.game.position());
-    bob.crash();
-
-    let mut bob = world.start::<Both>("bob", None);
-    bob.game.play(&Patched::New(Move::Pay(coins.next().unwrap()))).unwrap();
+    ann.game.activate(&world.owner, patch).unwrap();
+    until!(ann, bob => (bob.pay(coins.next()), bob.news.contains(&News::Patched(2))).1);
+    bob.pay(coins.next());
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
-    assert_eq!(ann.game.state(), bob.game.state());
-    let new = bob.game.state().newest().unwrap().clone();
-    assert!(new.bank.paid[&bob.account()].iter().copied().eq(0..coins.start));
-    assert_eq!((new.since.1, new.taken), (before, coins.start as usize - before));
-    // With no snapshot of its own, a game takes the one of the activation if that is sealed by then.
-    let count = |news: &[News]| {
-        let is_patch = |it: &&News| {
-            matches!(it, News::Patched(2)) || matches!(it, News::Loaded(at) if *at >= activation)
-        };
-        news.iter().filter(is_patch).count()
-    };
-    assert!(ann.news.contains(&News::Patched(2)));
-    assert_eq!([count(&ann.news), count(&bob.news)], [1, 1]);
+    assert_eq!(ann.game.view().hash(), bob.game.view().hash());
+    let new = ann.game.state().newest().unwrap().clone();
+    assert!(bob.game.state().paid()[&bob.account()].iter().copied().eq(0..coins.start));
+    assert!(new.taken > 0 && new.since.1 + new.taken == coins.start as usize);
+    assert_eq!(ann.outcomes(), [Outcome::Taken]);
 
-    // A newcomer needs the old rules no more, and a second activation does nothing.
-    until!(ann => ann.game.activate(&world.owner).is_ok());
     let mut cat = world.start::<Bank2>("cat", Some(ann.node()));
-    until!(ann, cat => *cat.game.state() == new && ann.game.unsettled() == 0);
-    assert!(matches!(ann.outcomes()[..], [Outcome::Taken, Outcome::Illegal(_)]));
+    until!(ann, cat => *cat.game.state() == new);
 }
 
 #[test]
 fn only_the_owner_can_activate() {
-    let world = World::new();
+    let (world, patch) = (World::new(), BANK2.clone());
     let mut ann = world.start::<Bank>("ann", None);
     until!(ann => ann.game.is_ready());
-    assert!(matches!(ann.game.activate(&WorldFile::generate().1), Err(GameError::BadRequest(_))));
+    let stranger = WorldFile::generate().1;
+    assert!(matches!(ann.game.activate(&stranger, patch), Err(GameError::BadRequest(_))));
     let forged = [&b"\xfe\x01\x01\x00\x00\x01\x02"[..], &[0; 64]].concat();
     until!(=> ann.node().publish(forged.clone()).wait().is_ok());
     ann.pay([1]);
     until!(ann => ann.game.state().payments() == 1);
-    let moves = ann.news.iter().filter(|it| matches!(it, News::Move { .. }));
-    assert_eq!(moves.count(), 1, "the forgery was not read as an activation");
+    assert_eq!(ann.game.view().manifest().unwrap().version, 1);
 }
 
 #[test]
-fn a_world_begins_with_the_version_that_it_names() {
-    let mut world = World::new();
-    world.file.world.rules = "bank 2".into();
-    let mut ann = world.start::<Bank>("ann", None);
-    until!(ann => matches!(ann.error, Some(GameError::NeedsUpdate { .. })));
-    ann.crash();
-    let mut ann = world.start::<Both>("ann", None);
-    until!(ann => ann.game.is_ready());
-    assert_eq!(*ann.game.state(), Patched::New(Bank2::default()));
+fn a_screen_that_cannot_read_the_state_ends_and_says_why() {
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    struct Needy {
+        bids: (),
+        #[serde(default)]
+        taken: String,
+    }
 
-    let world = World::new();
-    let mut ann = world.start::<Bank2>("ann", None);
-    until!(ann => matches!(ann.error, Some(GameError::NeedsOlderRules(1))));
+    impl Rules for Needy {
+        type Move = ();
+        type Timer = ();
+
+        fn check(&self, _: &Context, (): &()) -> Result<(), Illegal> {
+            Ok(())
+        }
+
+        fn apply(&mut self, _: &mut Context, (): ()) {}
+    }
+
+    fn is_shareable<T: Send + Sync>(_: &T) {}
+
+    let (world, patch) = (World::new(), BANK2.clone());
+    let mut ann = world.start::<Needy>("ann", None);
+    is_shareable(&ann.game);
+    until!(ann => ann.game.is_ready());
+    ann.game.activate(&world.owner, patch).unwrap();
+    until!(ann => matches!(ann.error, Some(GameError::NeedsUpdate { needs: 2, has: 1 })));
+    let node = ann.node().clone();
+    drop(ann);
+    let mut ann = Player::<test_games::land::Land<0>>::new(node);
+    until!(ann => ann.error.is_some());
 }

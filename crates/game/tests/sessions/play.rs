@@ -26,12 +26,13 @@ fn a_move_that_is_illegal_malformed_or_panics_changes_nothing_anywhere() {
     }
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
     let illegal = |reason: &str| Outcome::Illegal(reason.into());
-    let outcomes =
-        [Outcome::Taken, illegal("no"), illegal("the rules failed on this move"), Outcome::Taken];
+    let Outcome::Illegal(failure) = bob.outcomes().remove(2) else { panic!("it was taken") };
+    assert!(failure.contains("src/bank.rs:") && failure.ends_with("planted"), "{failure}");
+    let outcomes = [Outcome::Taken, illegal("no"), illegal(&failure), Outcome::Taken];
     assert_eq!(bob.outcomes(), outcomes);
     let later = bob.game.time() + Duration::from_millis(10);
     until!(ann, bob => ann.game.time() > later && bob.game.time() > later);
-    let expected = Bank { paid: [(bob.account(), vec![1, 2])].into(), ..Bank::default() };
+    let expected = Bank { coins: [0, 1].map(|it| (it, (bob.account(), it as u32 + 1))).into(), ..Bank::default() };
     assert_eq!([ann.game.state(), bob.game.state()], [&expected; 2]);
     assert!(!ann.news.iter().any(|it| matches!(it, News::Told(_))));
     assert!(matches!(Session::<Bank>::new(bob.node().clone()), Err(GameError::InUse)));
@@ -51,10 +52,10 @@ fn timers_fall_between_the_same_moves_everywhere_and_outlast_a_snapshot() {
     assert!(
         bob.news.iter().any(|it| matches!(it, News::Loaded(at) if at.0 > 0 && *at >= confirmed))
     );
-    let count = ann.game.state().rung.len() + 20;
-    until!(ann, bob => [&ann, &bob].iter().all(|it| it.game.state().rung.len() >= count));
-    let rung = &ann.game.state().rung[..count];
-    assert_eq!(rung, &bob.game.state().rung[..count]);
+    let count = ann.game.state().rings.len() + 20;
+    until!(ann, bob => [&ann, &bob].iter().all(|it| it.game.state().rings.len() >= count));
+    let rung = &ann.game.state().rung()[..count];
+    assert_eq!(rung, &bob.game.state().rung()[..count]);
     assert!(rung.windows(2).all(|it| it[1].0 - it[0].0 == Duration::from_millis(7)));
 }
 
@@ -79,7 +80,7 @@ fn a_players_own_moves_are_predicted_at_once_and_each_only_once() {
         ann.pay([coins]);
         ann.game.play(&Move::Steal).unwrap();
         bob.pay([coins]);
-        assert!(ann.game.predicted().paid[&account].iter().copied().eq(0..=coins));
+        assert!(ann.game.predicted().paid()[&account].iter().copied().eq(0..=coins));
         assert_eq!(*ann.game.state(), before);
         ann.game.next_timeout(Duration::from_millis(3)).unwrap();
     }
@@ -114,9 +115,9 @@ fn others_moves_are_predicted_as_they_arrive_and_only_for_a_game_that_asks() {
     until!(ann, bob => {
         bob.pay(coins.next());
         ann.pay([7]);
-        let predicted = ann.game.predicted().paid.get(&account).cloned().unwrap_or_default();
+        let predicted = ann.game.predicted().paid().get(&account).cloned().unwrap_or_default();
         assert!(predicted.iter().copied().eq(0..predicted.len() as u32));
-        early += usize::from(predicted.len() > ann.game.state().paid.get(&account).map_or(0, Vec::len));
+        early += usize::from(predicted.len() > ann.game.state().paid().get(&account).map_or(0, Vec::len));
         early > 200
     });
     until!(ann, bob => ann.game.state().payments() == 2 * coins.start as usize && tally(&ann.news).0 == 0);
@@ -167,7 +168,7 @@ fn two_devices_play_as_the_account_that_their_certificates_name() {
     desk.pay([1]);
     lap.pay([1]);
     until!(desk, lap => desk.game.state().payments() == 2 && lap.game.unsettled() == 0);
-    assert_eq!(desk.game.state().paid, [("Ann".into(), vec![1, 1])].into());
+    assert_eq!(desk.game.state().paid(), [("Ann".into(), vec![1, 1])].into());
     assert_eq!((lap.game.account(), lap.outcomes()), ("Ann", vec![Outcome::Taken]));
     let joined = News::Presence { account: "Ann".into(), joined: true };
     assert_eq!(desk.news.iter().filter(|&it| *it == joined).count(), 2);

@@ -29,7 +29,7 @@ const FRAME: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Role {
-    /// It has the files `world` and `owner`, and each player's folder.
+    /// It has the files `world`, `world.wasm`, `patch` and `owner`, and each player's folder.
     pub dir: PathBuf,
     pub name: String,
     pub contact: Option<Contact>,
@@ -170,7 +170,7 @@ fn play<G: Versions>(
     let (mut pay_at, mut paid, mut told) = (Some(Instant::now()), 0, Report::default());
     loop {
         match orders.recv_timeout(FRAME) {
-            Ok(Order::Activate) => _ = player.game.activate(&owner(&role.dir)).unwrap(),
+            Ok(Order::Activate) => _ = player.game.activate(&owner(&role.dir), role.dir.join("patch")).unwrap(),
             Ok(Order::ChangeSettings) => insist(role, &node, |node, owner| {
                 let change = SettingsChange {
                     rollbacks: Some(Some(2)),

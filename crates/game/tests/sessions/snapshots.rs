@@ -1,34 +1,12 @@
-//! A snapshot and the later events give the game back, and a game that differs from the others is told.
+//! A snapshot and the later events give the game back.
 
 use std::fs;
 use std::time::Duration;
 
 use murmuration::{MAX_PAYLOAD_BYTES, Node, Position, Showdown};
 use murmuration_game::*;
-use serde::{Deserialize, Serialize};
 
 use crate::support::*;
-
-/// Each move adds so many bytes.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Heap<const BYTES: usize>(Vec<u8>);
-
-impl<const BYTES: usize> Rules for Heap<BYTES> {
-    type Move = ();
-    type Timer = ();
-
-    fn check(&self, _: &Context, (): &()) -> Result<(), Illegal> {
-        Ok(())
-    }
-
-    fn apply(&mut self, _: &mut Context, (): ()) {
-        self.0.extend([0; BYTES]);
-    }
-}
-
-fn heap_up<const BYTES: usize>(player: &mut Player<Heap<BYTES>>) {
-    (0..SNAPSHOT_STEP).for_each(|_| _ = player.game.play(&()).unwrap());
-}
 
 fn sealed(node: &Node) -> u64 {
     node.status().sealed_snapshot.map_or(0, |it| it.position.0)
@@ -95,38 +73,4 @@ fn a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again() {
         |it: &Player| it.node().snapshots().pop().filter(|it| it.position.0 > before + 500);
     until!(ann, bob => newest(&ann).is_some() && newest(&ann) == newest(&bob));
     assert!(!bob.has_waited_for(Wait::Desync));
-}
-
-#[test]
-fn a_game_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere() {
-    let world = World::hosted();
-    let mut ann = world.start::<Heap<1>>("ann", None);
-    let mut bob = world.start::<Heap<1>>("bob", Some(ann.node()));
-    heap_up(&mut ann);
-    until!(ann, bob => sealed(bob.node()) > 0 && bob.game.position().0 >= SNAPSHOT_STEP);
-    let node = bob.node().clone();
-    until!(=> !node.snapshots().is_empty());
-    drop(bob);
-    // The ledger forgets the last hash that the two games would have compared.
-    for step in 2..20 {
-        heap_up(&mut ann);
-        until!(ann => sealed(&node) >= step * SNAPSHOT_STEP);
-    }
-    let mut bob = Player::<Heap<4000>>::new(node);
-    until!(ann, bob => bob.game.is_ready());
-    assert!(bob.has_waited_for(Wait::Desync));
-    assert!(bob.game.state().0.len() < 4000 * SNAPSHOT_STEP as usize);
-}
-
-#[test]
-fn mending_the_wrong_game_ends_a_split() {
-    let world = World::new();
-    let mut ann = world.start::<Heap<1>>("ann", None);
-    let mut bob = world.start::<Heap<2>>("bob", Some(ann.node()));
-    until!(ann, bob => bob.node().status().council.seated && bob.game.is_ready());
-    heap_up(&mut ann);
-    until!(ann, bob => ann.has_waited_for(Wait::Desync) && bob.has_waited_for(Wait::Desync));
-    bob.crash();
-    let mut bob = world.start::<Heap<1>>("bob", Some(ann.node()));
-    until!(ann, bob => ann.game.is_ready() && bob.game.is_ready() && bob.game.state().0.len() == 500);
 }

@@ -1,6 +1,7 @@
 //! A world of a few named players, and waits that fail if they last too long.
 
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use murmuration::{Contact, Node, Options, OwnerKey, WorldFile};
@@ -8,6 +9,9 @@ use murmuration_game::*;
 use tempfile::TempDir;
 
 use crate::bank::{Bank, Move};
+
+pub static BANK: LazyLock<Vec<u8>> = LazyLock::new(|| test_games::module("bank"));
+pub static BANK2: LazyLock<Vec<u8>> = LazyLock::new(|| test_games::module("bank2"));
 
 pub struct World {
     pub file: WorldFile,
@@ -26,6 +30,7 @@ impl World {
     pub fn new() -> Self {
         let (mut file, owner) = WorldFile::generate();
         file.world.round_ms = 20;
+        file.world.set_module(blake3::hash(&BANK).into());
         Self { file, owner, dir: TempDir::new().unwrap() }
     }
 
@@ -53,6 +58,7 @@ impl World {
     pub fn options(&self, name: &str, contact: Option<&Node>) -> Options {
         let contact = contact.map(|it| it.status().contact);
         let mut options = options(&self.file, self.dir.path(), name, contact);
+        options.game = options.found.then(|| BANK.clone().into());
         if self.file.world.certified {
             let (key, life) =
                 (murmuration::peer_id(&options.data_dir).unwrap(), Duration::from_secs(3600));

@@ -104,6 +104,8 @@ fn twenty_players_lose_no_move_to_an_update_a_patch_new_settings_and_a_ban() {
     let (dir, round) = (world.dir.path(), Duration::from_millis(world.file.world.round_ms.into()));
     world.file.save(&dir.join("world")).unwrap();
     world.owner.save(&dir.join("owner")).unwrap();
+    std::fs::write(dir.join("world.wasm"), &*BANK).unwrap();
+    std::fs::write(dir.join("patch"), &*BANK2).unwrap();
     let mut town = Town::default();
     for name in ["ann".into()].into_iter().chain((1..20).map(|it| format!("p{it}"))) {
         let contact = town.players.first().and_then(|it| it.report.contact);
@@ -146,7 +148,7 @@ fn twenty_players_lose_no_move_to_an_update_a_patch_new_settings_and_a_ban() {
     town.count(&cheat, false);
     assert!(state.taken > 0 && town.paid.len() == 20);
     for (id, lives) in town.paid {
-        let coins = &state.bank.paid[&id.to_string()];
+        let coins = &state.bank().paid()[&id.to_string()];
         // A kill can fall between a move and the report of it.
         let mut owed = Vec::from_iter(lives.into_iter().flat_map(|(paid, is_killed)| {
             paid.start..paid.end + u32::from(is_killed && coins.contains(&paid.end))

@@ -27,17 +27,10 @@ pub(crate) fn save<G: Serialize + DeserializeOwned>(
     source: &dyn Source,
 ) -> Result<Vec<Write>, String> {
     let fields = split(state, true)?;
-    let plain = Arc::new(Plain(fields.iter().map(|it| (it.name, it.json.clone())).collect()));
-    let loaded = split(&load::<G>(&(plain as _), false)?, false)?;
-    let identity = |it: &Field| (it.name, it.fingerprint);
-    let lacks = |own: &[Field], other: &[Field]| {
-        own.iter().find(|it| !other.iter().any(|to| identity(it) == identity(to))).map(|it| it.name)
-    };
-    if !fields.iter().map(identity).eq(loaded.iter().map(identity)) {
-        let name = lacks(&fields, &loaded).or(lacks(&loaded, &fields)).unwrap_or_default();
-        return Err(format!("in `{name}`: {CHANGED}"));
+    // A table has checked its own rows.
+    if fields.iter().any(|it| it.table.is_none()) {
+        require_loadable::<G>(&fields)?;
     }
-
     let gone = source.fields().into_iter().filter(|name| fields.iter().all(|it| it.name != name));
     let mut writes = Vec::from_iter(gone.map(|name| (name, None)));
     for Field { name, json, table, .. } in fields {
@@ -48,6 +41,17 @@ pub(crate) fn save<G: Serialize + DeserializeOwned>(
         }
     }
     Ok(writes)
+}
+
+fn require_loadable<G: Serialize + DeserializeOwned>(fields: &[Field]) -> Result<(), String> {
+    let plain = Arc::new(Plain(fields.iter().map(|it| (it.name, it.json.clone())).collect()));
+    let loaded = split(&load::<G>(&(plain as _), false)?, false)?;
+    let identity = |it: &Field| (it.name, it.fingerprint);
+    let differs = |&at: &usize| fields.get(at).map(identity) != loaded.get(at).map(identity);
+    match (0..fields.len().max(loaded.len())).find(differs) {
+        Some(at) => Err(format!("in `{}`: {CHANGED}", fields.get(at).unwrap_or_else(|| &loaded[at]).name)),
+        None => Ok(()),
+    }
 }
 
 /// The names of a state's fields.

@@ -20,8 +20,11 @@ pub(crate) use writer::Writer;
 
 pub(crate) const CHANGED: &str = "it would load as another value";
 
+/// Room for most keys and rows.
+const USUAL_BYTES: usize = 72;
+
 pub(crate) fn write(value: &(impl Serialize + ?Sized)) -> Result<Vec<u8>> {
-    let mut writer = Writer::default();
+    let mut writer = Writer { json: Vec::with_capacity(USUAL_BYTES), ..Writer::default() };
     value.serialize(&mut writer).map(|()| writer.json)
 }
 

@@ -24,7 +24,7 @@ impl Name {
 
     pub fn text(&self) -> Cow<'_, str> {
         match self {
-            Self::Number(number) => number.to_string().into(),
+            Self::Number(number) => itoa::Buffer::new().format(*number).to_owned().into(),
             Self::Text(text) => text.into(),
         }
     }

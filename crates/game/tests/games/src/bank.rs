@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bank {
-    pub paid: BTreeMap<String, Vec<u32>>,
+    /// Who paid what, in order.
+    pub coins: Table<usize, (String, u32)>,
     /// Each timer's time, and how much had been paid by then.
-    pub rung: Vec<(Duration, usize)>,
+    pub rings: Table<usize, (Duration, usize)>,
     pub bids: Option<Vec<Vec<u8>>>,
 }
 
@@ -31,7 +32,17 @@ pub enum Timer {
 
 impl Bank {
     pub fn payments(&self) -> usize {
-        self.paid.values().map(Vec::len).sum()
+        self.coins.len()
+    }
+
+    pub fn paid(&self) -> BTreeMap<String, Vec<u32>> {
+        let mut paid = BTreeMap::<_, Vec<_>>::new();
+        self.coins.values().for_each(|(who, coins)| paid.entry(who.clone()).or_default().push(*coins));
+        paid
+    }
+
+    pub fn rung(&self) -> Vec<(Duration, usize)> {
+        self.rings.values().copied().collect()
     }
 }
 
@@ -45,7 +56,7 @@ impl Rules for Bank {
 
     fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) {
         match action {
-            Move::Pay(coins) => self.paid.entry(ctx.account.clone()).or_default().push(coins),
+            Move::Pay(coins) => _ = self.coins.insert(self.payments(), (ctx.account.clone(), coins)),
             Move::Steal | Move::PayThenPanic => {
                 self.apply(ctx, Move::Pay(666));
                 self.apply(ctx, Move::RingEvery(1, 1));
@@ -64,7 +75,7 @@ impl Rules for Bank {
     fn timer(&mut self, ctx: &mut Context<Timer>, timer: Timer) {
         match timer {
             Timer::Ring(ms, times) => {
-                self.rung.push((ctx.now, self.payments()));
+                self.rings.insert(self.rings.len(), (ctx.now, self.payments()));
                 if times > 1 {
                     ctx.after(Duration::from_millis(ms), Timer::Ring(ms, times - 1));
                 }
@@ -82,7 +93,14 @@ impl Rules for Bank {
 pub struct Bank2 {
     pub since: (u64, usize),
     pub taken: usize,
-    pub bank: Bank,
+    pub coins: Table<usize, (String, u32)>,
+    pub rings: Table<usize, (Duration, usize)>,
+}
+
+impl Bank2 {
+    pub fn bank(&self) -> Bank {
+        Bank { coins: self.coins.clone(), rings: self.rings.clone(), bids: None }
+    }
 }
 
 impl Rules for Bank2 {
@@ -91,18 +109,20 @@ impl Rules for Bank2 {
     const VERSION: u32 = 2;
 
     fn check(&self, ctx: &Context<Timer>, action: &Move) -> Result<(), Illegal> {
-        self.bank.check(ctx, action)
+        self.bank().check(ctx, action)
     }
 
     fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) {
         self.taken += 1;
-        self.bank.apply(ctx, action)
+        let mut bank = self.bank();
+        bank.apply(ctx, action);
+        self.coins = bank.coins;
     }
 }
 
 impl Patch<Bank> for Bank2 {
     fn migrate(bank: Bank, ctx: &mut Context<Timer>) -> Self {
         assert!(bank.bids.is_none(), "planted");
-        Self { since: (ctx.position.0, bank.payments()), taken: 0, bank }
+        Self { since: (ctx.position.0, bank.payments()), taken: 0, coins: bank.coins, rings: bank.rings }
     }
 }
