@@ -560,7 +560,7 @@ paths:
         and after `loaded` or `patched` any may have changed. A `heartbeat` comes after 5 s of silence.
 
         To resume, at any peer, ask again with `after` set to the last `cursor`. No line with a cursor comes twice. A peer
-        keeps ten minutes or 16 MiB of news, even through a restart. If it lacks some that follows the cursor, or a recovery
+        keeps ten minutes or 16 MiB of news, and after a restart that of its last few snapshots. If it lacks some that follows the cursor, or a recovery
         has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and goes on with what it has.
       parameters:
         - name: after
@@ -620,7 +620,7 @@ paths:
               properties:
                 module: { type: string, contentEncoding: base64, description: The file from `murmuration game build`. }
                 owner_key: { type: string, description: The text of the owner's key file. }
-                rescue: { type: boolean, description: "For a game that is stuck. It goes on from where it stuck, and every move since is given up." }
+                rescue: { type: boolean, description: "For a game that is stuck. The module takes effect where it stuck, and all later moves are played on it." }
       responses:
         "200":
           description: It has had its turn. If `ok` is false, the world keeps its rules.
@@ -632,7 +632,7 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/GameWaits" }
         "504":
-          description: "`unknown`: it has not had its turn in five minutes, and stays in the peer's outbox."
+          description: "`unknown`: it has not had its turn in five minutes, and may yet."
           content: *error
 
   /v1/players:

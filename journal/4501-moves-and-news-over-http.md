@@ -22,7 +22,8 @@ In a world with accounts, a move waits until the session has shown its certifica
 | A file of news | Rejected. It would double what the log writes, for something that can be computed again |
 | The last ten minutes or 16 MiB in memory, which all readers share | Chosen |
 
-The session is held at the feed's oldest cursor, so after a restart it starts from a snapshot that is old enough to fill the feed again. A reader that is further behind is told of a `lost` gap.
+The first plan held the session at the feed's oldest cursor, so that a restart would fill the feed again. But a held session stores no snapshot, and a world of daemons would have sealed none.
+A restarted daemon now begins at its oldest snapshot within 40,000 positions. A reader that is further behind is told of a `lost` gap.
 An exporter that may be away for longer should use a package's session, which opens after any cursor that the log still covers.
 
 `game activate` gives the owner's key to the daemon, since the session signs only after it has tried the migration. So the command refuses a peer on another machine.

@@ -21,6 +21,14 @@ pub enum GameError {
     /// The session was opened after a cursor, and cannot give exactly the news that follows.
     #[error("{0}; open the session without `after`, to go on from the present state")]
     NewsLost(&'static str),
+    /// The world plays by later rules, whose state a screen in Rust cannot read as its type.
+    #[error("this world plays by version {needs} of the rules, and this game can show only version {has}; update the game")]
+    NeedsUpdate {
+        /// The world's version.
+        needs: u32,
+        /// The game's newest.
+        has: u32,
+    },
     /// The game could not start, or load or migrate its state.
     #[error("{0}")]
     Broken(String),
@@ -56,6 +64,7 @@ impl Coded for GameError {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Stopped(stopped) => stopped.code(),
+            Self::NeedsUpdate { .. } => ErrorCode::OtherRules,
             Self::NewsLost(_) => ErrorCode::UnknownHistory,
             Self::Broken(_) | Self::BadRequest(_) => ErrorCode::BadRequest,
             Self::Client(_) => ErrorCode::Stopped,

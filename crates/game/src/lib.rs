@@ -13,6 +13,7 @@
 //! | `screen`, `prediction` | What the program sees |
 //! | `member`, `client` | The engine's two links. A member's has a thread of its own |
 //! | [`shell`] | A session as JSON, for other languages |
+//! | `typed` | A session and a script with a game's own Rust types |
 //! | `script` | Playing with no network |
 
 #![forbid(unsafe_code)]
@@ -40,6 +41,8 @@ mod screen;
 mod script;
 pub mod shell;
 mod turns;
+#[cfg(feature = "member")]
+mod typed;
 mod vetting;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -51,9 +54,17 @@ pub use library::Load;
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};
 pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
+#[cfg(feature = "member")]
+pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};
 pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
 pub use screen::{Opening, View};
-pub use script::{Played, Replay, Step, player, run_script};
+pub use script::{Played, Replay, Step, run_script};
+#[cfg(feature = "member")]
+pub use typed::{Checked, Script, Session, player};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-rules.md")]
+struct Guide;
 
 fn millis(time: Duration) -> u64 {
     time.as_millis().try_into().unwrap_or(u64::MAX)

@@ -25,6 +25,14 @@ pub enum Outcome {
     Forgotten,
 }
 
+impl Outcome {
+    /// The cause and the place, if the rule panicked, threw or passed a limit.
+    pub fn failure(&self) -> Option<&str> {
+        let Self::Illegal(reason) = self else { return None };
+        reason.strip_prefix(crate::replica::FAILED)?.strip_prefix(": ")
+    }
+}
+
 /// Why a session is not up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

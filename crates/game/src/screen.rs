@@ -63,6 +63,11 @@ impl View {
         self.replica.as_ref().map_or([0; 32], |it| it.hash())
     }
 
+    /// That of the last of the world's news that it includes.
+    pub fn cursor(&self) -> Cursor {
+        self.replica.as_ref().map(|it| it.head.cursor).unwrap_or_default()
+    }
+
     /// The module that it is played by.
     pub fn module(&self) -> Option<ModuleId> {
         self.replica.as_ref().map(|it| it.module())

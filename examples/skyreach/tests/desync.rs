@@ -3,14 +3,23 @@
 use std::time::Duration;
 
 use murmuration::{Node, Options, Position, PublishError, Refused, WorldFile};
-use murmuration_game::{News, Outcome, SNAPSHOT_STEP, Wait};
-use skyreach::{Action, Game};
+use murmuration_game::{News, Outcome, SNAPSHOT_STEP, Session, Wait};
+use skyreach::{Action, Economy, MODULE};
 use tempfile::TempDir;
+
+type Game = Session<Economy>;
+
+fn world() -> WorldFile {
+    let mut file = WorldFile::generate().0;
+    file.world.set_module(blake3::hash(MODULE).into());
+    file
+}
 
 async fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
     let mut options = Options::new(world.clone(), dir.path());
     options.listen = "127.0.0.1:0".parse().unwrap();
     options.found = join.is_none();
+    options.game = options.found.then(|| MODULE.into());
     options.join.extend(join.map(|node| node.status().contact.into()));
     let node = Node::spawn(options).await.unwrap();
     node.live().await.unwrap();
@@ -27,7 +36,7 @@ async fn play_to(game: &mut Game, position: Position) {
 async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
     let story = async {
         let (mut world, dirs) =
-            (WorldFile::generate().0, [(); 3].map(|()| TempDir::new().unwrap()));
+            (world(), [(); 3].map(|()| TempDir::new().unwrap()));
         world.world.round_ms = 20;
         let host = start(&world, &dirs[0], None).await;
         let (friend, wrong) = tokio::join!(
@@ -61,7 +70,7 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
         while !matches!(games[2].next().await.unwrap(), News::Waiting(Wait::Desync, _)) {}
         assert_eq!(games[2].position(), position - 1);
         while games[2].next().await.unwrap() != News::Loaded(position) {}
-        assert_eq!(games[2].state().hash(), games[0].state().hash());
+        assert_eq!(games[2].view().hash(), games[0].view().hash());
         assert_eq!(wrong.status().desync, None);
     };
     tokio::time::timeout(Duration::from_secs(60), story).await.expect("only a broken peer hangs");
@@ -70,7 +79,7 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
 /// Joins and leaves take positions there.
 #[tokio::test]
 async fn a_game_runs_in_a_world_with_presence() {
-    let (mut world, dir) = (WorldFile::generate().0, tempfile::tempdir().unwrap());
+    let (mut world, dir) = (world(), tempfile::tempdir().unwrap());
     (world.world.round_ms, world.world.presence) = (20, true);
     let mut game = Game::new(start(&world, &dir, None).await).unwrap();
     game.play(&Action::Claim { island: 7 }).unwrap();

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use murmuration_game::{Outcome, PeerId, Script, player};
+use murmuration_game::{Outcome, Script, player};
+use murmuration_rules::PeerId;
 use serde::Deserialize;
 use skyreach::{Action, Bot, Economy, Good, MODULE, MOVES_PER_DAY, Rejected, STARTING_COINS};
 

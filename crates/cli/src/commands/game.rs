@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::HumanBytes;
 use murmuration::{Bytes, ModuleSource, OwnerKey, WorldFile};
 use murmuration_cli::Addresses;
-use murmuration_module::{Manifest, Module};
+use murmuration_game::{Manifest, Module};
 use serde_json::json;
 
 use super::{Output, Peer, shell_word};
@@ -42,7 +42,7 @@ pub struct Activate {
     #[arg(long, value_name = "FILE")]
     owner_key: Option<PathBuf>,
 
-    /// For a game that is stuck: go on from where it stuck, and give up every move since
+    /// For a game that is stuck: take effect where it stuck, and play all later moves on these rules
     #[arg(long)]
     rescue: bool,
 

@@ -38,6 +38,9 @@ const MESSENGERS: u64 = 8;
 /// How many of its snapshots' positions it remembers, which is enough for a long replay.
 const POSITIONS_KEPT: usize = 4096;
 
+/// About as many moves as a daemon keeps the news of.
+const MOST_RETOLD: u64 = 40_000;
+
 pub(super) struct Member {
     shared: Arc<Shared>,
     node: Node,
@@ -100,15 +103,26 @@ async fn search(node: Node, start: Start, has_played: bool) -> Result<Option<Sna
     }
 }
 
+/// A daemon cannot know what its callers have heard, so it begins a few snapshots back if that takes little time.
+fn retold_start(node: &Node) -> Start {
+    let (held, reach) = (node.snapshots(), node.place().position - MOST_RETOLD);
+    let has_beginning = node.world().module().is_some()
+        && node.stats().log.retained_after == Position(0)
+        && held.len() < 3;
+    let mut starts = has_beginning.then_some(Position(0)).into_iter().chain(held.iter().map(|it| it.position));
+    starts.find(|it| *it >= reach).map_or(Start::Newest, |it| Start::Before(it + 1))
+}
+
 impl Member {
-    pub fn new(shared: Arc<Shared>, has_played: bool, repairs: bool) -> Self {
+    pub fn new(shared: Arc<Shared>, has_played: bool, is_daemon: bool) -> Self {
         let node = shared.node();
+        let start = if is_daemon && has_played { retold_start(&node) } else { Start::Newest };
         Self {
             waker: shared.work.clone().into(),
             started: Instant::now(),
-            repairs,
+            repairs: !is_daemon,
             has_played,
-            source: Source::Searching(search(node.clone(), Start::Newest, has_played).boxed()),
+            source: Source::Searching(search(node.clone(), start, has_played).boxed()),
             states: states_of(&node),
             goal: Ok(Position(u64::MAX)),
             trouble: None,

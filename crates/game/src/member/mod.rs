@@ -99,7 +99,7 @@ impl Shared {
         orders: &mpsc::Receiver<Order>,
     ) -> Result<(), GameError> {
         self.lie_dormant()?;
-        let mut link = Member::new(self.clone(), self.open_outbox()?, !opening.is_daemon);
+        let mut link = Member::new(self.clone(), self.open_outbox()?, opening.is_daemon);
         let manner =
             Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);

@@ -28,7 +28,7 @@ pub struct Checked<G> {
 
 /// A made-up player's key.
 pub fn player(name: &str) -> PeerId {
-    PeerId(blake3::hash(name.as_bytes()).into())
+    PeerId(crate::script::player(name).0)
 }
 
 impl<G> Default for Script<G> {

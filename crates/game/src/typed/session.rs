@@ -16,6 +16,7 @@ use crate::{Activation, Cursor, GameError, JsonSession, MoveId, News, Opening, V
 /// that `G` cannot read, as after a patch that this program does not know.
 pub struct Session<G> {
     json: JsonSession,
+    node: Node,
     /// The last final state that was read.
     known: G,
     /// The present one, unless it is still that. It is read when it is first asked for.
@@ -33,8 +34,8 @@ impl<G: Versions> Session<G> {
 
     /// The same in a topic, or with the news after a [cursor](Self::cursor).
     pub fn open(node: Node, opening: Opening) -> Result<Self, GameError> {
-        let json = JsonSession::open(node, opening)?;
-        Ok(Self { json, known: G::blank(), newer: None, source: State::default(), predicted: None })
+        let json = JsonSession::open(node.clone(), opening)?;
+        Ok(Self { json, node, known: G::blank(), newer: None, source: State::default(), predicted: None })
     }
 
     /// The final state, which is the same at every peer that has reached this [position](Self::position).
@@ -118,6 +119,7 @@ impl<G: Versions> Session<G> {
 
     fn follow<'a>(&mut self, news: impl IntoIterator<Item = &'a News>) {
         let may_have_new_rules = news.into_iter().any(|it| matches!(it, News::Loaded(_) | News::Patched(_)));
+        self.node = self.json.node();
         let state = self.json.view().state();
         if may_have_new_rules || !state.store().is_same(self.source.store()) {
             self.source = state.clone();
@@ -140,7 +142,7 @@ impl<G: Versions> Session<G> {
     /// The peer. After the owner's recovery, the session may have repaired it and started it again, so ask
     /// each time, and keep no older handle.
     pub fn node(&self) -> &Node {
-        self.json.node()
+        &self.node
     }
 
     /// This player's [account](crate::Context::account).

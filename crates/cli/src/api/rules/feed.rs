@@ -25,7 +25,7 @@ pub(super) struct Feed {
     dropped: u64,
     bytes: usize,
     /// It has all of the world's news after this.
-    pub start: Cursor,
+    start: Cursor,
     outcomes: BTreeMap<Position, Outcome>,
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use murmuration::{Node, OwnerKey, Position};
 use murmuration_game::{
-    Activation, GameError, JsonSession, MoveId, News, Opening, Outcome, View, Wait,
+    Activation, GameError, JsonSession, MoveId, News, Notice, Opening, Outcome, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, error, info, warn};
@@ -51,6 +51,8 @@ pub(crate) struct Runner {
     /// How far the peer had got before. An earlier run may have shown the state of that position.
     pub(super) resumed_at: Position,
     is_founded_with_module: bool,
+    /// Its folder has a module, which the world may have been given later.
+    has_kept_one: bool,
 }
 
 impl Runner {
@@ -59,7 +61,7 @@ impl Runner {
         let (post, board) = watch::channel(Board { waiting, ..Board::default() });
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let opened = JsonSession::open(node.clone(), Opening { repairs: false, ..Opening::default() });
+        let opened = JsonSession::open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
         std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
             let outcome = opened.and_then(|session| {
                 let (activations, warned) = Default::default();
@@ -74,12 +76,15 @@ impl Runner {
             }
         })?;
         let is_founded_with_module = node.world().module().is_some();
-        Ok(Self { board, orders, resumed_at: node.place().position, is_founded_with_module })
+        let has_kept_one = murmuration::has_modules(&node.options().data_dir);
+        Ok(Self { board, orders, resumed_at: node.place().position, is_founded_with_module, has_kept_one })
     }
 
     /// Whether the world plays by a module, as far as this peer knows.
     pub fn has_module(&self) -> bool {
-        self.is_founded_with_module || self.board.borrow().view.module().is_some()
+        let board = self.board.borrow();
+        let is_unsure = self.has_kept_one && !matches!(board.waiting, Some((Wait::Rules, _)));
+        self.is_founded_with_module || is_unsure || board.view.module().is_some()
     }
 
     /// There is none in a world with no module, or if the program that embeds the daemon has the session.
@@ -115,6 +120,19 @@ fn name_of(cause: Wait) -> String {
     serde_json::json!(cause).as_str().unwrap_or_default().into()
 }
 
+fn has_cursor(news: &News) -> bool {
+    use News::*;
+    matches!(news, Move { .. } | Presence { .. } | Told(_) | Failed(_) | Patched(_))
+}
+
+fn failure(news: &News) -> Option<&str> {
+    match news {
+        News::Move { outcome, .. } => outcome.failure(),
+        News::Failed(words) => Some(words),
+        _ => None,
+    }
+}
+
 struct Desk<'a> {
     session: JsonSession,
     post: &'a watch::Sender<Board>,
@@ -126,8 +144,6 @@ struct Desk<'a> {
 impl Desk<'_> {
     async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> Result<(), GameError> {
         loop {
-            // A restart then gives again all that the feed has now.
-            self.session.hold(Some(self.post.borrow().feed.start));
             tokio::select! {
                 order = orders.recv() => match order {
                     Some(order) => self.obey(order),
@@ -154,9 +170,11 @@ impl Desk<'_> {
         while let Ok(Some(news)) = next {
             self.screen.iter().for_each(|show| show(&news, self.session.view()));
             self.log(&news);
-            let mut line = serde_json::to_vec(&news).expect("news has JSON");
+            let (cursor, loaded) = (self.session.cursor(), self.session.view().cursor());
+            let notice = Notice { cursor: has_cursor(&news).then_some(cursor), news };
+            let mut line = serde_json::to_vec(&notice).expect("news has JSON");
             line.push(b'\n');
-            batch.push((news, self.session.cursor(), line.into_boxed_slice().into()));
+            batch.push((notice, loaded, line.into_boxed_slice().into()));
             next = match batch.len() < MOST_AT_ONCE {
                 true => self.session.next_timeout(Duration::ZERO),
                 false => Ok(None),
@@ -168,10 +186,14 @@ impl Desk<'_> {
             // More news of the last position may be waiting.
             board.passed = view.position() - u64::from(batch.len() == MOST_AT_ONCE);
             (board.view, board.is_named) = (view, self.session.is_named());
-            for (news, cursor, line) in batch {
+            for (Notice { news, cursor }, loaded, line) in batch {
+                if let Some(words) = failure(&news) {
+                    (board.failures, board.last_failure) = (board.failures + 1, Some(words.into()));
+                }
                 match news {
-                    News::Loaded(_) => {
-                        board.feed.restart(cursor);
+                    News::Loaded(at) => {
+                        // The news of the world's beginning is yet to come.
+                        board.feed.restart(if at.0 == 0 { Default::default() } else { loaded });
                         continue;
                     }
                     News::Settled { id, outcome, position, .. } => {
@@ -181,14 +203,11 @@ impl Desk<'_> {
                     News::Move { position, event, outcome, .. } if event.broadcaster == me => {
                         board.feed.settle(position, outcome)
                     }
-                    News::Failed(words) => {
-                        (board.failures, board.last_failure) = (board.failures + 1, Some(words))
-                    }
                     News::Waiting(cause, words) => board.waiting = Some((cause, words)),
                     News::Ready => board.waiting = None,
                     _ => {}
                 }
-                board.feed.push(cursor, line, now);
+                board.feed.push(cursor.unwrap_or(board.feed.cursor()), line, now);
             }
         });
         for (id, outcome, position) in settled {
@@ -200,11 +219,13 @@ impl Desk<'_> {
     }
 
     fn log(&mut self, news: &News) {
+        if let Some(words) = failure(news)
+            && self.warned.is_none_or(|it| it.elapsed() >= WARN_EVERY)
+        {
+            self.warned = Some(Instant::now());
+            warn!(?words, "a rule failed, and changed nothing");
+        }
         match news {
-            News::Failed(words) if self.warned.is_none_or(|it| it.elapsed() >= WARN_EVERY) => {
-                self.warned = Some(Instant::now());
-                warn!(?words, "a rule failed, and changed nothing");
-            }
             News::Logged(line) => debug!(?line, "a rule logged"),
             News::Patched(version) => info!(version, "the world's rules were patched"),
             News::Unsaved(why) => warn!("a snapshot of the game was not written: {why}"),
