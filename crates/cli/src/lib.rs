@@ -28,9 +28,9 @@ pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::{Addresses, check_tokens};
 pub use messages::{
-    Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item, LinkReport,
-    MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report, RollReport,
-    ShortfallReport, SnapshotReport, Turn,
+    Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
+    LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,
+    RollReport, ShortfallReport, SnapshotReport, Turn,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
 #[doc(hidden)]

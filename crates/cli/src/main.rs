@@ -14,8 +14,8 @@ use murmuration::Node;
 use murmuration_cli::{Daemon, RunArgs};
 
 use crate::commands::{
-    Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status, tail,
-    world,
+    Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status,
+    tail, world,
 };
 
 /// Delivers every event to every peer in one identical order, with no leader

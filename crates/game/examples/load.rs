@@ -43,7 +43,11 @@ fn time_rules(module: &[u8], moves: &[(u32, bool)]) -> Result<(), Box<dyn Error>
     Ok(())
 }
 
-fn time_frames(module: Vec<u8>, moves: &[(u32, bool)], predicts: bool) -> Result<(), Box<dyn Error>> {
+fn time_frames(
+    module: Vec<u8>,
+    moves: &[(u32, bool)],
+    predicts: bool,
+) -> Result<(), Box<dyn Error>> {
     let folder = tempfile::tempdir()?;
     let mut options = Options::host(folder.path(), |_, _| {})?;
     (options.listen, options.game) = ("127.0.0.1:0".parse()?, Some(module.into()));

@@ -22,7 +22,9 @@ pub enum GameError {
     #[error("{0}; open the session without `after`, to go on from the present state")]
     NewsLost(&'static str),
     /// The world plays by later rules, whose state a screen in Rust cannot read as its type.
-    #[error("this world plays by version {needs} of the rules, and this game can show only version {has}; update the game")]
+    #[error(
+        "this world plays by version {needs} of the rules, and this game can show only version {has}; update the game"
+    )]
     NeedsUpdate {
         /// The world's version.
         needs: u32,

@@ -45,11 +45,6 @@ pub struct Played {
     pub digest: String,
 }
 
-/// A made-up player's key.
-pub fn player(name: &str) -> PeerId {
-    PeerId(blake3::hash(name.as_bytes()).into())
-}
-
 /// Gives a module's file, if it is at hand.
 type Modules = Box<dyn FnMut(ModuleId) -> Option<Bytes>>;
 

@@ -35,8 +35,7 @@ async fn play_to(game: &mut Game, position: Position) {
 #[tokio::test]
 async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
     let story = async {
-        let (mut world, dirs) =
-            (world(), [(); 3].map(|()| TempDir::new().unwrap()));
+        let (mut world, dirs) = (world(), [(); 3].map(|()| TempDir::new().unwrap()));
         world.world.round_ms = 20;
         let host = start(&world, &dirs[0], None).await;
         let (friend, wrong) = tokio::join!(

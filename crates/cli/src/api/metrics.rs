@@ -107,13 +107,26 @@ impl Scrape {
     }
 
     fn game(&self, game: &GameReport) -> prometheus::Result<()> {
-        let states = ["ready", "joining", "holding", "gap", "desync", "recovery", "rules", "stopped"];
+        let states =
+            ["ready", "joining", "holding", "gap", "desync", "recovery", "rules", "stopped"];
         let states = states.map(|state| (state, f64::from(state == game.state)));
         self.labelled("game_state", "1 for the state that the game is in.", "state", states)?;
-        self.gauge("game_position", "The last position that the game's state includes.", game.position as f64)?;
-        self.gauge("game_entries", "The fields and rows of the game's state.", game.entries as f64)?;
+        self.gauge(
+            "game_position",
+            "The last position that the game's state includes.",
+            game.position as f64,
+        )?;
+        self.gauge(
+            "game_entries",
+            "The fields and rows of the game's state.",
+            game.entries as f64,
+        )?;
         self.gauge("game_bytes", "The size of the game's state.", game.bytes as f64)?;
-        self.counter("game_failures_total", "Rules that failed, and changed nothing.", game.failures as f64)
+        self.counter(
+            "game_failures_total",
+            "Rules that failed, and changed nothing.",
+            game.failures as f64,
+        )
     }
 
     fn gauge(&self, name: &str, help: &str, value: f64) -> prometheus::Result<()> {

@@ -97,7 +97,10 @@ impl Host {
         self.others.refuse("host", &self.peer.data)?;
         self.peer.gateway.get_or_insert(true);
         let is_known = |module: &[u8]| {
-            matches!(murmuration::stored_module(&self.peer.data, blake3::hash(module).into()), Ok(Some(_)))
+            matches!(
+                murmuration::stored_module(&self.peer.data, blake3::hash(module).into()),
+                Ok(Some(_))
+            )
         };
         let game = self.game.map(|it| game::read(&it, is_known)).transpose()?;
         let me = murmuration::peer_id(&self.peer.data)?;

@@ -85,7 +85,11 @@ impl Build {
         std::fs::metadata(rules).with_context(|| format!("cannot read {}", rules.display()))?;
         let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
         let cannot_write = || format!("cannot write {}", out.display());
-        ensure!(!out.is_dir(), "{} is a folder; --out takes a file, such as game.wasm", out.display());
+        ensure!(
+            !out.is_dir(),
+            "{} is a folder; --out takes a file, such as game.wasm",
+            out.display()
+        );
         // A slip of the hand must not replace a source or a world's file.
         ensure!(
             std::fs::read(out).map_or(true, |it| it.is_empty() || it.starts_with(b"\0asm")),
@@ -96,7 +100,9 @@ impl Build {
 
         let module = match rules.extension().and_then(|it| it.to_str()) {
             _ if rules.is_dir() => murmuration_rules::build(rules, None)?,
-            _ if rules.ends_with("Cargo.toml") => murmuration_rules::build(&rules.with_file_name("."), None)?,
+            _ if rules.ends_with("Cargo.toml") => {
+                murmuration_rules::build(&rules.with_file_name("."), None)?
+            }
             Some("js" | "mjs" | "ts" | "mts") => murmuration_script::build(rules)?,
             Some("rs") => bail!("name the crate's folder, which has its Cargo.toml"),
             _ => bail!(
@@ -126,7 +132,8 @@ impl Activate {
             "the peer is given the owner's key, so it must be on this machine; run this there, or join the world from here"
         );
         let running = || Addresses::read(self.peer.data.as_ref()?).ok()?.world;
-        let beside = || self.world.clone().or_else(running).map(|it| WorldFile::owner_key_path(&it));
+        let beside =
+            || self.world.clone().or_else(running).map(|it| WorldFile::owner_key_path(&it));
         let advice = "this needs the owner's key; pass --owner-key";
         let key = OwnerKey::load(&self.owner_key.clone().or_else(beside).context(advice)?);
         let (key, module) = (key.context(advice)?, read(&self.module, |_| true)?);

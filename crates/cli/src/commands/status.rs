@@ -151,7 +151,10 @@ fn describe(report: &Report) -> String {
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
     let game = report.game.as_ref().map(|it| ("game", describe_game(it)));
     let failure = report.game.as_ref().and_then(|it| {
-        Some(("failures", format!("{}, the last: {}", it.failures, it.last_failure.as_ref()?.escape_debug())))
+        Some((
+            "failures",
+            format!("{}, the last: {}", it.failures, it.last_failure.as_ref()?.escape_debug()),
+        ))
     });
     let lines = lines.into_iter().chain(game).chain(failure).chain(desync).chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")

@@ -198,15 +198,26 @@ impl Watch<'_> {
         let (at, reason) = (game.position, &game.reason);
         let is_stuck = before.is_some_and(|it| it.position == at);
         let (verdict, advice) = match (&*game.state, &game.last_failure) {
-            ("stopped", _) => (Verdict::Problem, format!("It has stopped: {reason}. Start the peer again.")),
+            ("stopped", _) => {
+                (Verdict::Problem, format!("It has stopped: {reason}. Start the peer again."))
+            }
             ("desync", _) => (Verdict::Problem, format!("Its state is not the world's: {reason}.")),
             ("ready", _) if at < self.before.position => {
                 let verdict = if is_stuck { Verdict::Problem } else { Verdict::Warning };
-                (verdict, format!("At position {at}, behind its peer. Is this machine short of processor time?"))
+                (
+                    verdict,
+                    format!(
+                        "At position {at}, behind its peer. Is this machine short of processor time?"
+                    ),
+                )
             }
             ("ready", Some(words)) => (
                 Verdict::Warning,
-                format!("{} rules have failed, and changed nothing. The last: {}", game.failures, words.escape_debug()),
+                format!(
+                    "{} rules have failed, and changed nothing. The last: {}",
+                    game.failures,
+                    words.escape_debug()
+                ),
             ),
             ("ready", None) => (Verdict::Ok, format!("At position {at}.")),
             _ => (Verdict::Warning, format!("It waits at position {at}: {reason}.")),

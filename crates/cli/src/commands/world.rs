@@ -205,7 +205,9 @@ impl New {
         };
         let module = file.world.module().map_or(String::new(), |_| {
             let copy = shell_word(&self.out.with_added_extension("wasm"));
-            format!("Wrote {copy}, the rules. Only the first peer needs that beside the world's file.\n")
+            format!(
+                "Wrote {copy}, the rules. Only the first peer needs that beside the world's file.\n"
+            )
         });
         output.print(
             &json!({ "id": hex::encode(file.world.id()), "world": self.out.to_string_lossy(), "owner_key": owner_key.to_string_lossy() }),

@@ -96,7 +96,11 @@ pub struct Heard {
 impl Swarm {
     /// No peers yet. Pass whatever comes out of the receiver to [`hear`](Self::hear).
     pub fn new(folder: PathBuf, moves_per_s: u32) -> Result<(Self, mpsc::Receiver<Heard>)> {
-        murmuration::WorldFile::create_for_game(&folder.join("world.toml"), skyreach::MODULE, |_| {})?;
+        murmuration::WorldFile::create_for_game(
+            &folder.join("world.toml"),
+            skyreach::MODULE,
+            |_| {},
+        )?;
         let (reports, heard) = mpsc::channel(64);
         let (peers, referee, playing, proxy) = Default::default();
         Ok((Self { peers, referee, folder, moves_per_s, playing, proxy, reports }, heard))

@@ -48,14 +48,21 @@ impl World {
 
 impl Peer {
     fn playing(self) -> Self {
-        eventually("its game is ready", || (self.status()["game"]["state"] == "ready").then_some(()));
+        eventually("its game is ready", || {
+            (self.status()["game"]["state"] == "ready").then_some(())
+        });
         self
     }
 
     /// Makes a move exactly once, however busy the machine is.
     fn play_as(&self, key: &str, action: Value) -> Value {
-        let call = || self.call("POST /v1/moves", &[("idempotency-key", key)], action.to_string().as_bytes());
-        eventually("it has its turn", || Some(call()).filter(|it| !matches!(it.status, 429 | 503 | 504))).ok()
+        let call = || {
+            self.call("POST /v1/moves", &[("idempotency-key", key)], action.to_string().as_bytes())
+        };
+        eventually("it has its turn", || {
+            Some(call()).filter(|it| !matches!(it.status, 429 | 503 | 504))
+        })
+        .ok()
     }
 
     fn play(&self, action: Value) -> Value {
@@ -63,7 +70,9 @@ impl Peer {
     }
 
     fn state(&self, query: &str) -> Answer {
-        eventually("it has a state", || Some(self.get(&format!("/v1/state?{query}"))).filter(|it| it.status != 503))
+        eventually("it has a state", || {
+            Some(self.get(&format!("/v1/state?{query}"))).filter(|it| it.status != 503)
+        })
     }
 
     fn reaches(&self, other: &Peer) {
@@ -80,7 +89,8 @@ impl Peer {
         assert_eq!(head.status, 200);
         openapi::check_head(&line, 200, &head.headers);
         let lines = BufReader::new(body.into_reader()).lines().map_while(Result::ok);
-        let is_quiet = |it: &Value| matches!(it["type"].as_str(), Some("heartbeat" | "waiting" | "ready"));
+        let is_quiet =
+            |it: &Value| matches!(it["type"].as_str(), Some("heartbeat" | "waiting" | "ready"));
         lines.map(|it| serde_json::from_str(&it).unwrap()).filter(move |it| !is_quiet(it))
     }
 }
@@ -99,7 +109,10 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
     let guest = start("guest", &format!("join {}", world.succeeds("status --data host --ticket")));
 
     let turn = guest.play(json!(["claim", 7]));
-    assert_eq!((&turn["ok"], &turn["reason"], &turn["position"]), (&json!(true), &Value::Null, &json!(1)));
+    assert_eq!(
+        (&turn["ok"], &turn["reason"], &turn["position"]),
+        (&json!(true), &Value::Null, &json!(1))
+    );
     assert_eq!(guest.state("path=land/7/owner").ok()["value"], guest.contact[..64]);
     let turn = host.play(json!(["claim", 7]));
     assert_eq!((&turn["ok"], &turn["reason"]), (&json!(false), &json!("taken")));
@@ -109,18 +122,28 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
     guest.reaches(&host);
     assert_eq!(guest.state("path=turns").ok()["value"], 0);
     let page = guest.state("path=/land&after=7&limit=2").ok();
-    assert!(page["value"].as_object().unwrap().keys().eq(["10", "9"]) || page["value"].as_object().unwrap().keys().eq(["9", "10"]));
+    assert!(
+        page["value"].as_object().unwrap().keys().eq(["10", "9"])
+            || page["value"].as_object().unwrap().keys().eq(["9", "10"])
+    );
 
     guest.state("path=land/8").is_error(404, "not_found", "land/8");
     guest.state("path=turns&limit=1").is_error(400, "bad_request", "table");
     guest.call("POST /v1/moves", &[], b"claim 7").is_error(400, "bad_request", "JSON");
     guest.get("/v1/news?after=7").is_error(400, "bad_request", "cursor");
     guest.call("PUT /v1/snapshots/1", &[], b"made up").is_error(409, "has_module", "own snapshots");
-    let reader = format!("Bearer {}", fs::read_to_string(world.path("guest/api-read-token")).unwrap().trim());
+    let reader = format!(
+        "Bearer {}",
+        fs::read_to_string(world.path("guest/api-read-token")).unwrap().trim()
+    );
     guest.call("GET /v1/state", &[("authorization", &reader)], b"").ok();
     assert_eq!(guest.call("POST /v1/moves", &[("authorization", &reader)], b"[]").status, 403);
 
-    assert!(String::from_utf8(guest.get("/metrics").body).unwrap().contains("murmuration_game_failures_total 1\n"));
+    assert!(
+        String::from_utf8(guest.get("/metrics").body)
+            .unwrap()
+            .contains("murmuration_game_failures_total 1\n")
+    );
     assert!(world.succeeds("status --data guest").contains("market.js:17"));
     let (Ok(findings) | Err(findings)) = world.run("doctor --data guest", b"");
     assert!(findings.contains("market.js:17"), "{findings}");
@@ -145,7 +168,8 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
         turns.push((key.clone(), action.clone(), peer.play_as(&key, action)));
         // The reader stops short of the end, and often of the last snapshot.
         rng = rng.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-        let news = peer.news(&format!("after={cursor}")).inspect(|it| assert_ne!(it["type"], "gap"));
+        let news =
+            peer.news(&format!("after={cursor}")).inspect(|it| assert_ne!(it["type"], "gap"));
         for line in news.filter(|it| it["type"] == "move").take((rng >> 24) as usize) {
             positions.push(line["position"].as_u64().unwrap());
             cursor = line["cursor"].as_str().unwrap().into();
@@ -168,7 +192,8 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
     peer.play(json!(["claim", 5]));
     let after = format!("after={}", state["cursor"].as_str().unwrap());
     let changes = json!({"type": "changed", "entries": [["land", "5"]]});
-    let news = late.news(&after).take_while(|it| *it != changes).filter(|it| it["type"] != "changed");
+    let news =
+        late.news(&after).take_while(|it| *it != changes).filter(|it| it["type"] != "changed");
     assert_eq!(Vec::from_iter(news.map(|it| it["type"].clone())), ["move", "told"]);
     let lost = json!({"type": "gap", "reason": "lost"});
     assert_eq!(late.news("after=0").next().unwrap(), lost);
@@ -182,7 +207,12 @@ fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
     let a = world.found("a").playing();
     let b = world.join("b", &a).playing();
     b.play(json!(["claim", 1]));
-    let second = |migration: &str| MARKET.replace("turns = 0;", &format!("turns = 0; static version = 2; migrate(ctx, old) {{ {migration} }}"));
+    let second = |migration: &str| {
+        MARKET.replace(
+            "turns = 0;",
+            &format!("turns = 0; static version = 2; migrate(ctx, old) {{ {migration} }}"),
+        )
+    };
     world.build("broken", &second("throw new Error('planted')"));
     world.build("second", &second("this.land = old.land; this.turns = 50;"));
     world.fails("game activate broken.wasm --data a", "planted");
@@ -193,7 +223,10 @@ fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
 
     world.succeeds("game activate second.wasm --data b");
     a.reaches(&b);
-    assert_eq!((&a.status()["game"]["version"], &a.state("path=turns").ok()["value"]), (&json!(2), &json!(50)));
+    assert_eq!(
+        (&a.status()["game"]["version"], &a.state("path=turns").ok()["value"]),
+        (&json!(2), &json!(50))
+    );
     assert_eq!(a.play(json!(["claim", 1]))["reason"], "taken");
 }
 
@@ -201,11 +234,14 @@ fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
 fn a_commitment_is_revealed_to_the_rules() {
     let world = World::with_market();
     let peer = world.found("a").playing();
-    let commit = || peer.call("POST /v1/commitments", &[], br#"{"name": "lot", "value": {"coins": 70}}"#);
+    let commit =
+        || peer.call("POST /v1/commitments", &[], br#"{"name": "lot", "value": {"coins": 70}}"#);
     commit().is_error(400, "bad_request", "lot");
     assert_eq!(peer.play(json!(["auction"]))["ok"], true);
     assert_eq!(commit().status, 204);
-    let bids = eventually("it closes", || Some(peer.state("path=bids").ok()["value"].take()).filter(Value::is_array));
+    let bids = eventually("it closes", || {
+        Some(peer.state("path=bids").ok()["value"].take()).filter(Value::is_array)
+    });
     assert_eq!(bids, json!([{"coins": 70}]));
 }
 
@@ -217,7 +253,10 @@ fn a_world_with_no_module_says_so_and_keeps_its_own_snapshots() {
     peer.get("/v1/state").is_error(409, "no_game", "--game");
     peer.publish_all(&[b"x".to_vec()]);
     peer.call("PUT /v1/snapshots/1", &[], b"state").ok();
-    assert_eq!((peer.status()["game"].is_null(), peer.status()["position"].as_u64()), (true, Some(1)));
+    assert_eq!(
+        (peer.status()["game"].is_null(), peer.status()["position"].as_u64()),
+        (true, Some(1))
+    );
 }
 
 #[test]
@@ -225,7 +264,10 @@ fn bad_rules_and_bad_modules_get_a_clear_error_and_leave_no_file() {
     let world = World::new();
     let write = |name: &str, bytes: &[u8]| fs::write(world.path(name), bytes).unwrap();
     write("syntax.js", b"\nexport default class {");
-    write("start.js", MARKET.replace("count() {", "start() { throw new Error('planted'); } count() {").as_bytes());
+    write(
+        "start.js",
+        MARKET.replace("count() {", "start() { throw new Error('planted'); } count() {").as_bytes(),
+    );
     write("rules.py", b"");
     write("cut.wasm", b"\0asm\x01\0\0\0\x01");
     write("empty.wasm", b"\0asm\x01\0\0\0");
@@ -261,7 +303,8 @@ fn the_manuals_rust_crate_builds_with_no_flags_and_a_panic_names_no_path_of_this
         fs::create_dir_all(world.path(name).parent().unwrap()).unwrap();
         fs::write(world.path(name), text).unwrap();
     };
-    let package = |name| format!("[package]\nname = '{name}'\nversion = '0.0.0'\nedition = '2024'\n");
+    let package =
+        |name| format!("[package]\nname = '{name}'\nversion = '0.0.0'\nedition = '2024'\n");
     write("sums/Cargo.toml", &package("sums"));
     write("sums/src/lib.rs", "pub fn next(plot: u32) -> u32 {\n    plot + 1\n}");
     let dependencies = format!(
@@ -271,17 +314,27 @@ fn the_manuals_rust_crate_builds_with_no_flags_and_a_panic_names_no_path_of_this
     write("leases/Cargo.toml", &(package("leases") + &dependencies));
     fs::copy(format!("{repository}/Cargo.lock"), world.path("leases/Cargo.lock")).unwrap();
     let manual = include_str!("../../../../docs/rust-rules.md");
-    let rules = manual.split("```rust,no_run\n").nth(1).unwrap().split("// The screen").next().unwrap();
-    write("leases/src/lib.rs", &rules.replace("from_secs(60), plot", "from_secs(60), sums::next(plot)"));
+    let rules =
+        manual.split("```rust,no_run\n").nth(1).unwrap().split("// The screen").next().unwrap();
+    write(
+        "leases/src/lib.rs",
+        &rules.replace("from_secs(60), plot", "from_secs(60), sums::next(plot)"),
+    );
 
     let mut build = world.command("game build leases --out leases.wasm");
     let tools = std::env::vars().filter(|it| !it.0.starts_with("MURMURATION_"));
     build.envs(tools).env("CARGO_TARGET_DIR", concat!(env!("CARGO_TARGET_TMPDIR"), "/leases"));
     let output = build.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let module = String::from_utf8_lossy(&fs::read(world.path("leases.wasm")).unwrap()).into_owned();
+    let module =
+        String::from_utf8_lossy(&fs::read(world.path("leases.wasm")).unwrap()).into_owned();
     let home = std::env::home_dir().unwrap().join(".cargo");
-    for place in [world.path(""), home, env!("CARGO_MANIFEST_DIR").replace("crates/cli", "").into(), "/usr/".into()] {
+    for place in [
+        world.path(""),
+        home,
+        env!("CARGO_MANIFEST_DIR").replace("crates/cli", "").into(),
+        "/usr/".into(),
+    ] {
         assert!(!module.contains(place.to_str().unwrap()), "{place:?}");
     }
 
@@ -290,6 +343,9 @@ fn the_manuals_rust_crate_builds_with_no_flags_and_a_panic_names_no_path_of_this
     let peer = world.found("a").playing();
     assert_eq!(peer.play(json!(7))["ok"], true);
     let reason = peer.play(json!(u32::MAX))["reason"].take();
-    assert!(reason.as_str().unwrap().ends_with(" sums/src/lib.rs:2:5: attempt to add with overflow"), "{reason}");
+    assert!(
+        reason.as_str().unwrap().ends_with(" sums/src/lib.rs:2:5: attempt to add with overflow"),
+        "{reason}"
+    );
     assert_eq!(peer.state("").ok()["value"], json!({"plots": {"7": peer.contact[..64]}}));
 }

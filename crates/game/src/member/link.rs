@@ -109,7 +109,8 @@ fn retold_start(node: &Node) -> Start {
     let has_beginning = node.world().module().is_some()
         && node.stats().log.retained_after == Position(0)
         && held.len() < 3;
-    let mut starts = has_beginning.then_some(Position(0)).into_iter().chain(held.iter().map(|it| it.position));
+    let mut starts =
+        has_beginning.then_some(Position(0)).into_iter().chain(held.iter().map(|it| it.position));
     starts.find(|it| *it >= reach).map_or(Start::Newest, |it| Start::Before(it + 1))
 }
 

@@ -55,9 +55,13 @@ impl View {
     /// The same for another state of these rules.
     fn type_of<G: Versions>(&self, state: &State) -> Result<G, GameError> {
         let Some(version) = self.manifest().map(|it| it.version) else { return Ok(G::blank()) };
-        G::read(version, &(Arc::new(Pointer(state.clone())) as _)).map_err(|why| match *G::ALL.end() {
-            has if has < version => GameError::NeedsUpdate { needs: version, has },
-            _ => GameError::Broken(format!("cannot read the state of version {version}: {why}")),
+        G::read(version, &(Arc::new(Pointer(state.clone())) as _)).map_err(|why| {
+            match *G::ALL.end() {
+                has if has < version => GameError::NeedsUpdate { needs: version, has },
+                _ => {
+                    GameError::Broken(format!("cannot read the state of version {version}: {why}"))
+                }
+            }
         })
     }
 }

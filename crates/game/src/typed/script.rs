@@ -28,7 +28,7 @@ pub struct Checked<G> {
 
 /// A made-up player's key.
 pub fn player(name: &str) -> PeerId {
-    PeerId(crate::script::player(name).0)
+    PeerId(blake3::hash(name.as_bytes()).into())
 }
 
 impl<G> Default for Script<G> {
@@ -80,7 +80,8 @@ impl<G: Versions> Script<G> {
     /// Plays it in a world that begins with this module, exactly as peers would. It fails if the game cannot start
     /// or migrate.
     pub fn run(&self, module: &[u8]) -> Result<Checked<G>, GameError> {
-        let Played { view, outcomes, news, digest } = run_script(Module::load, module, None, &self.0)?;
+        let Played { view, outcomes, news, digest } =
+            run_script(Module::load, module, None, &self.0)?;
         Ok(Checked { state: view.typed()?, outcomes, news, digest })
     }
 }

@@ -35,7 +35,14 @@ impl<G: Versions> Session<G> {
     /// The same in a topic, or with the news after a [cursor](Self::cursor).
     pub fn open(node: Node, opening: Opening) -> Result<Self, GameError> {
         let json = JsonSession::open(node.clone(), opening)?;
-        Ok(Self { json, node, known: G::blank(), newer: None, source: State::default(), predicted: None })
+        Ok(Self {
+            json,
+            node,
+            known: G::blank(),
+            newer: None,
+            source: State::default(),
+            predicted: None,
+        })
     }
 
     /// The final state, which is the same at every peer that has reached this [position](Self::position).
@@ -82,7 +89,11 @@ impl<G: Versions> Session<G> {
     }
 
     /// Has the whole world play by a module, from one position on. It is settled as a move is.
-    pub fn activate(&mut self, owner: &OwnerKey, module: impl Into<ModuleSource>) -> Result<MoveId, GameError> {
+    pub fn activate(
+        &mut self,
+        owner: &OwnerKey,
+        module: impl Into<ModuleSource>,
+    ) -> Result<MoveId, GameError> {
         let module = module.into().read().map_err(GameError::bad_request)?;
         self.json.activate(owner, Activation { module, rescue: false })
     }
@@ -118,12 +129,15 @@ impl<G: Versions> Session<G> {
     }
 
     fn follow<'a>(&mut self, news: impl IntoIterator<Item = &'a News>) {
-        let may_have_new_rules = news.into_iter().any(|it| matches!(it, News::Loaded(_) | News::Patched(_)));
+        let may_have_new_rules =
+            news.into_iter().any(|it| matches!(it, News::Loaded(_) | News::Patched(_)));
         self.node = self.json.node();
         let state = self.json.view().state();
         if may_have_new_rules || !state.store().is_same(self.source.store()) {
             self.source = state.clone();
-            if let Some(Ok(known)) = self.newer.replace(OnceLock::new()).and_then(OnceLock::into_inner) {
+            if let Some(Ok(known)) =
+                self.newer.replace(OnceLock::new()).and_then(OnceLock::into_inner)
+            {
                 self.known = known;
             }
         }

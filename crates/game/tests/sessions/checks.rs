@@ -40,15 +40,18 @@ fn what_once_made_copies_drift_has_one_outcome() {
 fn a_script_has_timers_showdowns_and_patches() {
     let (ann, second, patch) = (player("ann"), Duration::from_secs(1), &**BANK2);
     let start = || Script::<Patched<Bank, Bank2>>::default();
-    let script = start().play(ann, &Patched::Old(Move::RingEvery(300, 9))).wait(second).activate(patch);
+    let script =
+        start().play(ann, &Patched::Old(Move::RingEvery(300, 9))).wait(second).activate(patch);
     let checked = script.play(ann, &Patched::New(Move::Steal)).run(&BANK).unwrap();
     assert_eq!(checked.outcomes, [Outcome::Taken, Outcome::Illegal("no".into())]);
     let new = checked.state.newest().unwrap();
     assert_eq!((new.rings.len(), new.since, new.taken), (3, (2, 0), 0));
 
     // After an auction the migration panics.
-    let script =
-        start().play(ann, &Patched::Old(Move::Auction(100))).commit(ann, "lot", b"\xff7").wait(second);
+    let script = start()
+        .play(ann, &Patched::Old(Move::Auction(100)))
+        .commit(ann, "lot", b"\xff7")
+        .wait(second);
     let Patched::Old(bank) = script.run(&BANK).unwrap().state else { panic!() };
     assert_eq!(bank.bids.unwrap(), [b"\xff7"]);
     assert!(script.activate(patch).run(&BANK).unwrap_err().to_string().contains("planted"));

@@ -32,7 +32,10 @@ fn a_move_that_is_illegal_malformed_or_panics_changes_nothing_anywhere() {
     assert_eq!(bob.outcomes(), outcomes);
     let later = bob.game.time() + Duration::from_millis(10);
     until!(ann, bob => ann.game.time() > later && bob.game.time() > later);
-    let expected = Bank { coins: [0, 1].map(|it| (it, (bob.account(), it as u32 + 1))).into(), ..Bank::default() };
+    let expected = Bank {
+        coins: [0, 1].map(|it| (it, (bob.account(), it as u32 + 1))).into(),
+        ..Bank::default()
+    };
     assert_eq!([ann.game.state(), bob.game.state()], [&expected; 2]);
     assert!(!ann.news.iter().any(|it| matches!(it, News::Told(_))));
     assert!(matches!(Session::<Bank>::new(bob.node().clone()), Err(GameError::InUse)));

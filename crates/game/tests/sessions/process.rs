@@ -170,7 +170,9 @@ fn play<G: Versions>(
     let (mut pay_at, mut paid, mut told) = (Some(Instant::now()), 0, Report::default());
     loop {
         match orders.recv_timeout(FRAME) {
-            Ok(Order::Activate) => _ = player.game.activate(&owner(&role.dir), role.dir.join("patch")).unwrap(),
+            Ok(Order::Activate) => {
+                _ = player.game.activate(&owner(&role.dir), role.dir.join("patch")).unwrap()
+            }
             Ok(Order::ChangeSettings) => insist(role, &node, |node, owner| {
                 let change = SettingsChange {
                     rollbacks: Some(Some(2)),

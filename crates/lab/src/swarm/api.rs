@@ -133,7 +133,12 @@ impl Api {
     }
 
     /// Makes one call, as a move if there are `games`.
-    pub async fn publish(&self, Post { topic, payload }: Post, key: Option<String>, games: Option<&Games>) -> Answer {
+    pub async fn publish(
+        &self,
+        Post { topic, payload }: Post,
+        key: Option<String>,
+        games: Option<&Games>,
+    ) -> Answer {
         let call = async {
             let (usual, payload) = match games {
                 Some(_) => ("moves", games::as_move(&payload)),

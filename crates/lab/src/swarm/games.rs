@@ -56,11 +56,13 @@ impl Games {
         if matches!(&*game.state, "desync" | "stopped") {
             return Err(format!("its game says {}: {}", game.state, game.reason));
         }
-        let lag = if status.state == Phase::Live { status.position.since(game.position) } else { 0 };
+        let lag =
+            if status.state == Phase::Live { status.position.since(game.position) } else { 0 };
         tally.lags.insert(peer, lag);
         tally.longest_lag = tally.longest_lag.max(lag);
         let Some(hash) = &game.hash else { return Ok(()) };
-        tally.compared += u64::from(game.position.0 > 0 && tally.first.contains_key(&game.position));
+        tally.compared +=
+            u64::from(game.position.0 > 0 && tally.first.contains_key(&game.position));
         match tally.first.entry(game.position).or_insert_with(|| hash.clone()) == hash {
             true => Ok(()),
             false => Err(format!("its game has another hash at position {}", game.position)),
@@ -92,7 +94,8 @@ impl Games {
 fn a_hash_that_differs_and_a_game_that_stays_behind_are_caught() {
     let status = |position: u64, hash: &str| {
         let totals = serde_json::json!({"sent_bytes": 0, "log_syncs": 0, "log_sync_us": 0, "admitted_parcels": 0});
-        let game = serde_json::json!({"state": "ready", "reason": "", "position": position, "hash": hash});
+        let game =
+            serde_json::json!({"state": "ready", "reason": "", "position": position, "hash": hash});
         let status = serde_json::json!({
             "state": "live", "reason": "", "position": 9, "totals": totals, "council": {"seated": true}, "game": game,
         });

@@ -338,6 +338,12 @@ impl OwnerKey {
         read_key(path).map(Self)
     }
 
+    /// The text of its file, for a request to a daemon.
+    #[doc(hidden)]
+    pub fn secret_text(&self) -> String {
+        hex::encode(self.0)
+    }
+
     /// The key, ready to sign.
     pub fn identity(&self) -> Identity {
         Identity::from_secret(self.0)

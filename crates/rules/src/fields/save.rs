@@ -49,7 +49,9 @@ fn require_loadable<G: Serialize + DeserializeOwned>(fields: &[Field]) -> Result
     let identity = |it: &Field| (it.name, it.fingerprint);
     let differs = |&at: &usize| fields.get(at).map(identity) != loaded.get(at).map(identity);
     match (0..fields.len().max(loaded.len())).find(differs) {
-        Some(at) => Err(format!("in `{}`: {CHANGED}", fields.get(at).unwrap_or_else(|| &loaded[at]).name)),
+        Some(at) => {
+            Err(format!("in `{}`: {CHANGED}", fields.get(at).unwrap_or_else(|| &loaded[at]).name))
+        }
         None => Ok(()),
     }
 }

@@ -46,7 +46,9 @@ impl Source for Counted {
 impl<G: Versions> Host<G> {
     /// The state, with this game's tables.
     pub fn over(mut state: State) -> Self {
-        state.reshape(&serde_json::from_slice::<Manifest>(&manifest::<G>().unwrap()).unwrap().tables);
+        state.reshape(
+            &serde_json::from_slice::<Manifest>(&manifest::<G>().unwrap()).unwrap().tables,
+        );
         Self { state, rows_read: Arc::default(), game: PhantomData }
     }
 
@@ -103,7 +105,11 @@ macro_rules! rules {
             type Timer = $move;
             const VERSION: u32 = $version;
 
-            fn check(&self, _: &Context<$move>, _: &$move) -> Result<(), murmuration_rules::Illegal> {
+            fn check(
+                &self,
+                _: &Context<$move>,
+                _: &$move,
+            ) -> Result<(), murmuration_rules::Illegal> {
                 Ok(())
             }
 

@@ -81,7 +81,9 @@ fn rules_with_no_patch_take_a_state_only_if_nothing_is_lost_or_misread() {
     };
     let call = r#"{"from":1}"#;
     assert_eq!(Host::<First>::over(first(9)).run("migrate", call).unwrap().writes, []);
-    assert!(why(Host::<Third>::over(first(9)).run("migrate", call)).contains("`names` would be lost"));
+    assert!(
+        why(Host::<Third>::over(first(9)).run("migrate", call)).contains("`names` would be lost")
+    );
     assert!(why(Host::<Retyped>::over(first(9)).run("migrate", call)).contains("another type"));
 }
 
@@ -122,7 +124,10 @@ fn a_native_games_state_and_timers_come_across_in_each_encoding() {
         host.run_inheriting("migrate", r#"{"from":1}"#, Some(bytes)).unwrap();
         host.run("timer", &timer).unwrap();
         let (one, two) = (PeerId([1; 32]), PeerId([2; 32]));
-        assert_eq!(host.json(), format!(r#"{{"last":["{two}",5],"purses":{{"{one}":{}}}}}"#, u64::MAX));
+        assert_eq!(
+            host.json(),
+            format!(r#"{{"last":["{two}",5],"purses":{{"{one}":{}}}}}"#, u64::MAX)
+        );
     }
 }
 

@@ -20,9 +20,11 @@ macro_rules! shuffle {
     ($pair:expr, $seed:expr) => {{
         let (mut rng, mut seen) = (fastrand::Rng::with_seed($seed), String::new());
         for _ in 0..rng.u8(..12) {
-            let mut key = || [0, 9_990, i64::MAX as u64 - 9, u64::MAX - 20][rng.usize(..4)] + rng.u64(..20);
+            let mut key =
+                || [0, 9_990, i64::MAX as u64 - 9, u64::MAX - 20][rng.usize(..4)] + rng.u64(..20);
             let (key, other, value) = (key(), key(), rng.u32(..100));
-            let mut end = |it| [Bound::Included(it), Bound::Excluded(it), Bound::Unbounded][rng.usize(..3)];
+            let mut end =
+                |it| [Bound::Included(it), Bound::Excluded(it), Bound::Unbounded][rng.usize(..3)];
             let range = (end(key.min(other)), end(key.max(other) + 1));
             let Pair { a, b } = &mut *$pair;
             let (a, b) = if rng.bool() { (a, b) } else { (b, a) };
@@ -38,7 +40,9 @@ macro_rules! shuffle {
                 40..60 => format!("{:?}", a.get_mut(&key).map(|it| *it += 1)),
                 60..80 => format!("{:?}", a.entry(key).and_modify(|it| *it += 1).or_insert(value)),
                 80..130 => format!("{:?}", a.insert(key, value)),
-                130..160 => format!("{:?}", (a.get(&key), a.get(&other), a.last_key_value(), a.len())),
+                130..160 => {
+                    format!("{:?}", (a.get(&key), a.get(&other), a.last_key_value(), a.len()))
+                }
                 _ => {
                     let mut rows = a.range(range);
                     let next = || if rng.bool() { rows.next() } else { rows.next_back() };
@@ -69,7 +73,9 @@ fn any_calls_give_what_a_btree_map_gives() {
 struct Land(Table<i32, u32>);
 rules!(Land, 1, |land, _, plot: i32| match plot {
     0 => land.0.extend((-5000..5000).map(|it| (it, 0))),
-    _ => *land.0.get_mut(&plot).unwrap() = (land.0.range(plot..).take(3).count() + land.0.len()) as u32,
+    _ =>
+        *land.0.get_mut(&plot).unwrap() =
+            (land.0.range(plot..).take(3).count() + land.0.len()) as u32,
 });
 
 #[test]

@@ -100,10 +100,16 @@ fn what_serde_can_describe_is_kept() {
         [Shape::Dot, Shape::Line(1), Shape::Pair(2, true), Shape::Named { side: Some(i128::MIN) }]
     }
     kept!(BTreeMap<Shape, Shape>, shapes().map(|it| (it.clone(), it)).into());
-    kept!(BTreeMap<(i8, Option<char>), BTreeSet<PeerId>>, [((-1, Some('"')), [PeerId([9; 32])].into())].into());
+    kept!(
+        BTreeMap<(i8, Option<char>), BTreeSet<PeerId>>,
+        [((-1, Some('"')), [PeerId([9; 32])].into())].into()
+    );
     kept!(BTreeMap<Option<PeerId>, u128>, [(None, u128::MAX), (Some(PeerId([1; 32])), 0)].into());
     kept!(HashMap<u64, f32>, (0..99).map(|it| (u64::MAX / (it + 1), 0.1 * it as f32)).collect());
-    kept!(Tagged<(Ipv4Addr, (), PeerId)>, Tagged::Has { it: (Ipv4Addr::LOCALHOST, (), PeerId([2; 32])) });
+    kept!(
+        Tagged<(Ipv4Addr, (), PeerId)>,
+        Tagged::Has { it: (Ipv4Addr::LOCALHOST, (), PeerId([2; 32])) }
+    );
     kept!((NonZeroU8, Duration, f64), (NonZeroU8::MIN, Duration::MAX, -0.0));
     kept!(Bag, Bag { contents: vec![Bag::default()], more: [("a".into(), 1)].into() });
     kept!(serde_json::Value, serde_json::json!({"a": [1, -2, 0.5, null, "\n"]}));
@@ -130,7 +136,11 @@ fn what_json_would_change_fails_its_rule() {
     fails!(Purse, Purse { shown: 1 }, "another value");
     fails!(BTreeMap<Option<String>, u8>, [(Some("null".into()), 1)].into(), "another value");
     fails!(Tagged<u128>, Tagged::Has { it: 1 }, "u128");
-    fails!(Bag, (0..200).fold(Bag::default(), |it, _| Bag { contents: vec![it], ..Bag::default() }), "recursion");
+    fails!(
+        Bag,
+        (0..200).fold(Bag::default(), |it, _| Bag { contents: vec![it], ..Bag::default() }),
+        "recursion"
+    );
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -145,7 +155,10 @@ fn any_finite_float_is_kept_to_the_bit_and_no_other_is_a_move() {
         if pair.0.is_finite() && pair.1.is_finite() {
             host.play(&pair).unwrap();
             let Floats(wide, narrow) = host.read();
-            assert_eq!((wide.to_bits(), narrow[&0].to_bits()), (pair.0.to_bits(), pair.1.to_bits()));
+            assert_eq!(
+                (wide.to_bits(), narrow[&0].to_bits()),
+                (pair.0.to_bits(), pair.1.to_bits())
+            );
         } else {
             assert!(Floats::move_as_json(&pair).is_err());
         }

@@ -7,7 +7,9 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use murmuration::{Coded, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused};
+use murmuration::{
+    Coded, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
+};
 use murmuration_game::{Activation, Field, GameError, Outcome, View, Wait};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -105,7 +107,8 @@ pub(in crate::api) async fn play(
     mut body: Upload,
 ) -> Result<Json<Turn>, ApiError> {
     let json = body.bytes(MAX_PAYLOAD_BYTES, |size| size).await?.ok_or(Refused::TooLarge)?;
-    let json = json.slice_ref(json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json).trim_ascii());
+    let json =
+        json.slice_ref(json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json).trim_ascii());
     serde_json::from_slice::<&RawValue>(&json).map_err(|why| {
         ApiError::bad_request(format!("a move is JSON, such as [\"claim\", 7]: {why}"))
     })?;
@@ -130,7 +133,9 @@ pub(in crate::api) async fn play(
     });
     let outcome = outcome.await.map_err(|refusal| {
         let why = refusal.problem.message;
-        not_known(format!("the move is at position {position}, and its outcome is not known yet; {why}"))
+        not_known(format!(
+            "the move is at position {position}, and its outcome is not known yet; {why}"
+        ))
     })?;
     Ok(turn(outcome, position, Some(accepted.id)))
 }
@@ -150,7 +155,8 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
     let (view, cursor) = api
         .consult(|board| {
             let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
-            let is_back = board.view.module().is_some() && board.view.position() >= api.game.resumed_at;
+            let is_back =
+                board.view.module().is_some() && board.view.position() >= api.game.resumed_at;
             (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
         })
         .await?;
@@ -176,7 +182,8 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
                 ApiError::not_found(format!("the state has nothing at {text:?} at position {at}; a path is like land/7/owner"))
             })?,
         };
-        let (position, hash, time_ms) = (view.position(), hex::encode(view.hash()), view.time().as_millis());
+        let (position, hash, time_ms) =
+            (view.position(), hex::encode(view.hash()), view.time().as_millis());
         let mut json = value;
         json.insert_str(0, &format!(
             r#"{{"position":{position},"hash":"{hash}","time_ms":{time_ms},"cursor":"{cursor}","value":"#
@@ -209,7 +216,10 @@ struct Commitment {
     value: Box<RawValue>,
 }
 
-pub(in crate::api) async fn commit(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+pub(in crate::api) async fn commit(
+    State(api): Shared,
+    mut body: Upload,
+) -> Result<StatusCode, ApiError> {
     let Commitment { name, value } = body.json(MAX_COMMITMENT_BYTES).await?;
     api.require_module()?;
     api.consult(|board| board.waiting.is_none().then_some(())).await?;
@@ -226,9 +236,16 @@ struct Patch {
     rescue: bool,
 }
 
-pub(in crate::api) async fn activate(State(api): Shared, mut body: Upload) -> Result<Json<Turn>, ApiError> {
-    let Patch { module: Payload(module), owner_key, rescue } = body.json(MAX_ACTIVATION_BYTES).await?;
-    let order = Box::new((owner_key.parse().map_err(ApiError::bad_request)?, Activation { module, rescue }));
+pub(in crate::api) async fn activate(
+    State(api): Shared,
+    mut body: Upload,
+) -> Result<Json<Turn>, ApiError> {
+    let Patch { module: Payload(module), owner_key, rescue } =
+        body.json(MAX_ACTIVATION_BYTES).await?;
+    let order = Box::new((
+        owner_key.parse().map_err(ApiError::bad_request)?,
+        Activation { module, rescue },
+    ));
     let (outcome, position) = api.order(|reply| Order::Activate(order, reply)).await?.ok_or_else(|| {
         not_known("the activation has not had its turn yet; `murmuration status` shows the world's module".into())
     })?;

@@ -30,7 +30,8 @@ struct Start {
 }
 
 pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
-    let after: Option<Cursor> = request::query::<Start>(&uri)?.after.map(|it| it.parse()).transpose()?;
+    let after: Option<Cursor> =
+        request::query::<Start>(&uri)?.after.map(|it| it.parse()).transpose()?;
     api.require_module()?;
     let (room, board) = (api.memory.lasting(2 * CHUNK_BYTES)?, api.game.board.clone());
     if let Some(why) = &board.borrow().ended {
@@ -42,8 +43,11 @@ pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Respons
     });
     // It reads nothing until its connection has moved to the streams' thread.
     let moved = stream::once(tokio::task::yield_now()).flat_map(|()| stream::empty());
-    let headers =
-        [(CONTENT_TYPE, "application/x-ndjson"), (CACHE_CONTROL, "no-store"), (CONNECTION, "close")];
+    let headers = [
+        (CONTENT_TYPE, "application/x-ndjson"),
+        (CACHE_CONTROL, "no-store"),
+        (CONNECTION, "close"),
+    ];
     Ok((headers, Extension(IsStream), Body::from_stream(moved.chain(chunks))).into_response())
 }
 

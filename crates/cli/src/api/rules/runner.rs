@@ -61,7 +61,8 @@ impl Runner {
         let (post, board) = watch::channel(Board { waiting, ..Board::default() });
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let opened = JsonSession::open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
+        let opened =
+            JsonSession::open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
         std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
             let outcome = opened.and_then(|session| {
                 let (activations, warned) = Default::default();
@@ -77,7 +78,13 @@ impl Runner {
         })?;
         let is_founded_with_module = node.world().module().is_some();
         let has_kept_one = murmuration::has_modules(&node.options().data_dir);
-        Ok(Self { board, orders, resumed_at: node.place().position, is_founded_with_module, has_kept_one })
+        Ok(Self {
+            board,
+            orders,
+            resumed_at: node.place().position,
+            is_founded_with_module,
+            has_kept_one,
+        })
     }
 
     /// Whether the world plays by a module, as far as this peer knows.
@@ -180,7 +187,8 @@ impl Desk<'_> {
                 false => Ok(None),
             };
         }
-        let (view, now, me) = (self.session.view().clone(), Instant::now(), self.session.node().id());
+        let (view, now, me) =
+            (self.session.view().clone(), Instant::now(), self.session.node().id());
         let mut settled = Vec::new();
         self.post.send_modify(|board| {
             // More news of the last position may be waiting.

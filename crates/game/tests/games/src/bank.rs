@@ -37,7 +37,9 @@ impl Bank {
 
     pub fn paid(&self) -> BTreeMap<String, Vec<u32>> {
         let mut paid = BTreeMap::<_, Vec<_>>::new();
-        self.coins.values().for_each(|(who, coins)| paid.entry(who.clone()).or_default().push(*coins));
+        self.coins
+            .values()
+            .for_each(|(who, coins)| paid.entry(who.clone()).or_default().push(*coins));
         paid
     }
 
@@ -56,7 +58,9 @@ impl Rules for Bank {
 
     fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) {
         match action {
-            Move::Pay(coins) => _ = self.coins.insert(self.payments(), (ctx.account.clone(), coins)),
+            Move::Pay(coins) => {
+                _ = self.coins.insert(self.payments(), (ctx.account.clone(), coins))
+            }
             Move::Steal | Move::PayThenPanic => {
                 self.apply(ctx, Move::Pay(666));
                 self.apply(ctx, Move::RingEvery(1, 1));
@@ -123,6 +127,11 @@ impl Rules for Bank2 {
 impl Patch<Bank> for Bank2 {
     fn migrate(bank: Bank, ctx: &mut Context<Timer>) -> Self {
         assert!(bank.bids.is_none(), "planted");
-        Self { since: (ctx.position.0, bank.payments()), taken: 0, coins: bank.coins, rings: bank.rings }
+        Self {
+            since: (ctx.position.0, bank.payments()),
+            taken: 0,
+            coins: bank.coins,
+            rings: bank.rings,
+        }
     }
 }
