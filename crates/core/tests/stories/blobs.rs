@@ -160,3 +160,22 @@ fn any_blob_comes_whole_from_one_honest_peer_through_loss_and_any_lies_of_the_re
         assert!(seconds < 20.0, "{seconds} s with the lies {lies:?}");
     }
 }
+
+#[test]
+fn peers_that_order_a_blob_without_end_do_not_keep_it_from_another() {
+    let mut village = Village::of(8);
+    let (hash, blob) = village.give_blob(&[0], 300_000);
+    village.ask_for_blob([7], hash);
+    let name = *hash.first_chunk().unwrap();
+    for turn in 0..3000 {
+        let mut order = Vec::new();
+        Frame::Message(Message::Fetch(Object::Blob(name, turn % 4), 0, u128::MAX))
+            .write(&mut order);
+        (1..7).for_each(|greedy| village.inject(greedy, 0, &order));
+        village.run(0.011);
+        if let [(_, fetched)] = &village.houses[7].blobs[..] {
+            return assert!(*fetched == blob);
+        }
+    }
+    panic!("it never came");
+}
