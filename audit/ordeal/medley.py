@@ -4,7 +4,7 @@ from asyncio import gather, sleep
 
 from outsiders import stays_out
 from packages import build
-from sessions import PLAY_S, Player, require_a_sealed_snapshot
+from sessions import PLAY_S, Player, game_flags, require_a_sealed_snapshot
 from trials import harry, trial
 from visitors import visited_world
 from world import Misfire, Peer, World
@@ -39,7 +39,7 @@ async def govern(w: World) -> list[Peer]:
 async def medley(w: World) -> None:
     """Daemons, clients and games on sessions all suffer faults in one world, while its owner bans and changes settings."""
     _, env = await build(w)
-    daemons, clients = await visited_world(w, 5, snapshot_every=0)  # The sessions take them.
+    daemons, clients = await visited_world(w, 5, *await game_flags(w), snapshot_every=0)  # The game takes them.
     players = [Player(w, 60 + number).suffer(w, env) for number in range(2)]
     suffering = [it.suffer(w.now() + PLAY_S) for it in clients]
     banned, *_ = await gather(govern(w), harry(w, daemons, PLAY_S, at_once=1), *players, *suffering)

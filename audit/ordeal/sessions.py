@@ -87,10 +87,17 @@ class Player(Peer):
         await self.start(w, env)
 
 
+async def game_flags(w: World) -> list[str]:
+    """Builds the rules, and returns what has a new world play by them."""
+    module = str(w.folder / "chain.wasm")
+    await w.cli("game", "build", GAMES / "chain.js", "--out", module)
+    return ["--game", module]
+
+
 async def sessions(w: World) -> None:
     """Three games on sessions are killed, paused, cut off and restored, while one of five daemons is in trouble."""
     _, env = await build(w)
-    await w.create()
+    await w.create(*await game_flags(w))
     daemons = await w.found(5)
     players = [Player(w, 50 + number).suffer(w, env) for number in range(3)]
     await asyncio.gather(harry(w, daemons, PLAY_S, at_once=1), *players)

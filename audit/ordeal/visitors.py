@@ -128,13 +128,13 @@ def expect(w: World, what: str, holds: bool) -> None:
     w.write("asked", promise="P60", what=what, got=holds, want=True)
 
 
-async def visited_world(w: World, count: int, snapshot_every: int = 250) -> tuple[list[Peer], list[Visitor]]:
+async def visited_world(w: World, count: int, *flags: str, snapshot_every: int = 250) -> tuple[list[Peer], list[Visitor]]:
     """Every member is a gateway. Two clients take the whole stream, and three a topic."""
     if not (w.binary.parent / "examples/visitor").exists():
         raise Misfire("the example `visitor` is missing; README.md says how to build it")
     for _ in range(count):
         await w.add("--gateway")
-    peers = await busy_world(w, count, "--presence", rate=10, snapshot_every=snapshot_every)
+    peers = await busy_world(w, count, "--presence", *flags, rate=10, snapshot_every=snapshot_every)
     link = (await w.cli("status", "--data", peers[0].dir, "--link"))[1]
     kinds = [("udp", "-"), ("tcp", "-"), ("udp", "ore"), ("tcp", "ore"), ("udp", "wool")]
     everyone = [Visitor(w, 50 + number, link, *kind) for number, kind in enumerate(kinds)]

@@ -3,9 +3,11 @@
 //! Answers queue up here, and a Python thread fetches them. So no thread of the peer ever waits for
 //! the interpreter, or enters one that is shutting down.
 
+use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError, mpsc};
 
 use murmuration_bridge::Answer;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -29,6 +31,11 @@ fn held_descriptors() -> Vec<i32> {
     murmuration_bridge::forks::held()
 }
 
+#[pyfunction]
+fn build_game(py: Python<'_>, rules: PathBuf) -> PyResult<Vec<u8>> {
+    py.detach(|| murmuration_script::build(rules)).map_err(|it| PyValueError::new_err(it.to_string()))
+}
+
 #[pymethods]
 impl Bridge {
     fn call(&self, tag: u64, request: &str, data: &[u8]) {
@@ -36,9 +43,8 @@ impl Bridge {
         self.bridge.call(request, data, move |answer| drop(reply.send((tag, answer))));
     }
 
-    fn game(&self, verb: &str, request: &str, shell: &Bound<'_, PyAny>) -> String {
-        let obey = |order: &str| shell.call1((order,))?.extract::<String>();
-        self.bridge.game(verb, request, &mut |order| obey(order).map_err(|it| it.to_string()))
+    fn game(&self, py: Python<'_>, verb: &str, request: &str) -> String {
+        py.detach(|| self.bridge.game(verb, request))
     }
 }
 
@@ -54,6 +60,7 @@ impl Answers {
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(build_game, module)?)?;
     module.add_function(wrap_pyfunction!(held_descriptors, module)?)?;
     module.add_function(wrap_pyfunction!(open_bridge, module)?)
 }

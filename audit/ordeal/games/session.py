@@ -3,27 +3,8 @@
 import json
 import select
 import sys
-import zlib
 
-from murmuration_peer import Context, Game, Illegal, Peer, Session, move
-
-
-class Chain(Game):
-    """Its state is a checksum of every move and timer, which also decides whether a move is legal."""
-
-    def __init__(self) -> None:
-        self.digest = 0
-
-    @move
-    def add(self, ctx: Context, tag: str) -> None:
-        self.ring(ctx, tag)
-        if self.digest % 7 == 0:
-            raise Illegal("seven")
-        ctx.after(self.digest % 2000, self.ring, tag)
-        ctx.tell({"position": ctx.position, "digest": self.digest})
-
-    def ring(self, ctx: Context, tag: str) -> None:
-        self.digest = zlib.crc32(f"{tag} {ctx.account} {ctx.now}".encode(), self.digest)
+from murmuration_peer import Peer, Session
 
 
 def say(kind: str, **fields: object) -> None:
@@ -32,7 +13,7 @@ def say(kind: str, **fields: object) -> None:
 
 world, data, listen, contacts, name = sys.argv[1:]
 peer = Peer(world, data, listen=listen, join=contacts.split(), no_port_mapping=True)
-game, count = Session(peer, Chain), 0
+game, count = Session(peer), 0
 while True:
     if select.select([sys.stdin], [], [], 0.02)[0]:
         game.wait_until(lambda: game.is_ready and game.unsettled == 0)

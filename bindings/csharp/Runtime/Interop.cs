@@ -64,8 +64,9 @@ namespace Murmuration
         internal static Choice Choose(bool? on) => on == null ? Choice.Default : on.Value ? Choice.On : Choice.Off;
 
         /// <summary>The settings, given their text while it is pinned.</summary>
-        internal static NativeWorldSettings Write(WorldSettings settings, byte* rules, byte* voters) => new NativeWorldSettings
+        internal static NativeWorldSettings Write(WorldSettings settings, byte* game, byte* rules, byte* voters) => new NativeWorldSettings
         {
+            game = game,
             rules = rules,
             voters = voters,
             round_ms = settings.RoundMs,

@@ -7,6 +7,8 @@ namespace Murmuration
     /// <summary>A new world's settings.</summary>
     public sealed class WorldSettings
     {
+        /// <summary>The path of its module of rules, from <c>murmuration game build</c>.</summary>
+        public string Game { get; set; }
         /// <summary>The game and the version of its rules, in at most 128 bytes.</summary>
         public string Rules { get; set; }
         /// <summary>The length of a round. 0 means 100, which suits the internet.</summary>

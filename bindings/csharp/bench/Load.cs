@@ -1,4 +1,5 @@
-// Times a session: `Load.exe PLOTS final|predicted`. `crates/game/examples/load.rs` describes the load.
+// Times a session: `Load.exe PLOTS final|predicted MODULE`, where the module is Python's `bench/land.js`.
+// `crates/game/examples/load.rs` describes the load.
 
 using System;
 using System.Collections.Generic;
@@ -9,49 +10,33 @@ using System.Threading;
 using Murmuration;
 using Murmuration.Games;
 
-struct Plot
+static class Load
 {
-    public string Owner;
-    public int Price;
-}
-
-class Land : Game
-{
-    static int plots;
-    readonly Table<int, Plot> land = new Table<int, Plot>();
-
-    public override void Start(Context ctx)
-    {
-        for (int plot = 0; plot < plots; plot++) land[plot] = new Plot { Owner = "nobody" };
-    }
-
-    [Move]
-    public void Buy(Context ctx, int plot, bool isBad)
-    {
-        land[plot] = new Plot { Owner = ctx.Account.Substring(0, 8), Price = land[plot].Price + 1 };
-        if (isBad) throw new IllegalException("no");
-    }
-
     static void Main(string[] arguments)
     {
-        plots = int.Parse(arguments[0]);
+        int plots = int.Parse(arguments[0]);
         string folder = Path.Combine(Path.GetTempPath(), Path.GetRandomFileName());
-        var game = new Session<Land>(new Peer(new PeerOptions { DataDir = folder, Host = new WorldSettings(), Listen = "127.0.0.1:0" }));
-        Func<Land> draw = () => arguments[1] == "predicted" ? game.Predicted : game.State;
-        while (!game.IsReady) game.Update();
-        draw();
+        var game = new Session(new Peer(new PeerOptions { DataDir = folder, Host = new WorldSettings { Game = arguments[2] }, Listen = "127.0.0.1:0" }));
+        Func<string> draw = () => (arguments[1] == "predicted" ? game.Predicted : game.State)["plots"][0]["owner"].As<string>();
+        // A move is refused while the player's allowance is spent.
+        for (int first = 0; first < plots;)
+        {
+            var survey = game.Play("survey", first, Math.Min(first + 1000, plots));
+            for (; !survey.IsCompleted; Thread.Sleep(5)) game.Update();
+            if (survey.Result.Ok == true) first += 1000;
+        }
         var clock = Stopwatch.StartNew();
         var frames = new List<double>();
         for (int made = 0; made < 20000 || game.Unsettled > 0;)
         {
             double frame = clock.Elapsed.TotalMilliseconds;
-            for (; made < Math.Min(frame * 2, 20000); made++) game.Play(nameof(Buy), made * 7919 % plots, made % 10 == 0);
+            for (; made < Math.Min(frame * 2, 20000); made++) game.Play("buy", made * 7919 % plots, made % 10 == 0);
             game.Update();
             draw();
             frames.Add(clock.Elapsed.TotalMilliseconds - frame);
             Thread.Sleep((int)Math.Max(0, 16 - frames.Last()));
         }
-        if (game.State.land.Values.Sum(it => it.Price) != 18000) throw new Exception("the state is wrong");
+        if (game.State["plots"].Rows().Sum(it => it.Value["price"].As<int>()) != 18000) throw new Exception("the state is wrong");
         frames.Sort();
         Console.WriteLine($"{frames.Sum() / 20:0} us a move, frames p99 {frames[frames.Count * 99 / 100]:0} ms, max {frames.Last():0} ms, {clock.Elapsed.TotalSeconds:0.0} s");
         game.Peer.Dispose();

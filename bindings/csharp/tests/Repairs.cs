@@ -1,4 +1,5 @@
-// A game that polls its peer, or leaves, while its session repairs that. Run it in an empty directory.
+// A game that polls its peer, or leaves, while its session repairs that. Run it in an empty directory,
+// with the built test rules in $MODULES.
 
 using System;
 using System.Collections.Generic;
@@ -11,8 +12,6 @@ using Murmuration.Games;
 
 static class Repairs
 {
-    class Idle : Game { }
-
     static void Main()
     {
         WithAnOverruledPeer("poll", PollAcrossTheRepair);
@@ -23,7 +22,7 @@ static class Repairs
     static void WithAnOverruledPeer(string folder, Action<Peer> test)
     {
         Directory.SetCurrentDirectory(Directory.CreateDirectory(folder).FullName);
-        var host = new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20 } };
+        var host = new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20, Game = Environment.GetEnvironmentVariable("MODULES") + "/bank.wasm" } };
         var guest = new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0" };
         using (var ann = new Peer(host))
         {
@@ -48,7 +47,7 @@ static class Repairs
 
     static void LeaveDuringTheRepair(Peer peer)
     {
-        using (var game = new Session<Idle>(peer))
+        using (var game = new Session(peer))
         {
             Until(() => game.Update().Any(it => it.Cause == "recovery"));
             try { peer.LeaveAsync().GetAwaiter().GetResult(); }
@@ -75,7 +74,7 @@ static class Repairs
             }
             catch (GivenUpException error) { seen.Add($"back to {error.Stands}"); }
         };
-        using (var game = new Session<Idle>(peer))
+        using (var game = new Session(peer))
         {
             peer.WakeAt(peer.Status.TimeMs + 100);
             ulong now = peer.Status.TimeMs;

@@ -1,150 +1,144 @@
-// The game layer: its check, and sessions on real peers. Run it in an empty directory.
+// The game layer: scripts, views, and sessions on real peers. Run it in an empty directory, with the built test rules in $MODULES.
 
 using System;
 using System.Collections.Generic;
+using System.IO;
 using System.Linq;
 using System.Threading;
+using System.Threading.Tasks;
 using Murmuration;
 using Murmuration.Games;
 
-enum Fault { None, Illegal, Throw, Dice, BadTimer }
+enum Metal { Iron, Gold }
 
-struct Payment
+struct Parcel
 {
     public string Note;
-    public int Coins;
-}
-
-class Bank : Game
-{
-    public readonly Table<int, Payment> Paid = new Table<int, Payment>();
-    public long Other { get; set; }
-
-    [Move] public void Pay(Context ctx, Payment payment) => Paid[Paid.Count] = payment;
-
-    [Move] public void Auction(Context ctx) => ctx.Showdown("lot", 100, 100, null, nameof(Close), 1000);
-
-    [Move]
-    public void Misbehave(Context ctx, Fault fault)
-    {
-        Paid.Remove(0);
-        Paid[666] = new Payment();
-        Other = fault == Fault.Dice ? Guid.NewGuid().GetHashCode() : 666;
-        ctx.After(5, fault == Fault.BadTimer ? "Missing" : nameof(Ring));
-        if (fault == Fault.Illegal) throw new IllegalException("no");
-        if (fault == Fault.Throw) throw new InvalidOperationException("planted");
-    }
-
-    void Ring(Context ctx) => Other = ctx.Now;
-
-    void Close(Context ctx, int reserve) => Other = reserve + ctx.Revealed(0).Values.Sum();
-}
-
-[RulesVersion(2, Previous = typeof(Bank))]
-class Bank2 : Game
-{
-    public int Total;
-
-    public override void Migrate(Context ctx, Game old) => Total = ((Bank)old).Paid.Values.Sum(it => it.Coins);
-}
-
-class Sale : Game
-{
-    public Payment? Best;
-
-    [Move] public void Open(Context ctx) => ctx.Showdown("lot", 3000, 3000, null, nameof(Close));
-
-    void Close(Context ctx) => Best = ctx.Revealed(new Payment()).Values.FirstOrDefault();
-}
-
-class Careless : Game
-{
-    public List<int> Numbers = new List<int>();
+    public Metal Metal;
+    public double? Weight;
+    public List<int[]> Marks { get; set; }
 }
 
 static class Sessions
 {
     const string Note = "\"\\\n\0é😀";
     static readonly string Ann = GameScript.Player("ann");
+    static readonly string Bank = Path.Combine(Environment.GetEnvironmentVariable("MODULES"), "bank.wasm"), Bank2 = Bank.Replace("bank.wasm", "bank2.wasm");
 
     static void Main()
     {
         ABadMoveChangesNothing();
-        var auction = new GameScript().Play(Ann, "Auction").Commit(Ann, "lot", 70).Commit(GameScript.Player("bob"), "lot", "much");
-        Check(auction.Wait(200).CheckDeterminism<Bank>().State.Other == 1070, "a showdown ends in its timer");
-        Fails(() => new GameScript().Play(Ann, "Misbehave", Fault.Dice).CheckDeterminism<Bank>(), "not deterministic");
-        Fails(() => new GameScript().CheckDeterminism<Careless>(), "Numbers cannot be");
-        MovesArePredictedAndOutlastCrashesAndAPatchStopsAnOldGame();
-        ABidWithAnUnsetStringAndASecondSessionAreRefused();
+        var auction = new GameScript().Play(Ann, "auction", 100).Commit(Ann, "lot", 70).Wait(200).Play(Ann, "pay", 5).Activate(Bank2);
+        View end = auction.CheckDeterminism(Bank).State;
+        Check(end["other"]["bids"][0].As<int>() == 70 && end["total"].As<int>() == 5, "showdowns and patches run in a script");
+        Fails(() => new Peer(new PeerOptions { DataDir = "none", Host = new WorldSettings { Game = "program.exe" } }), "game build");
+        MovesArePredictedAndOutlastCrashesAndAGuestFollowsAPatch();
+        using (var peer = new Peer(new PeerOptions { DataDir = "cy", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20, Game = Bank } }))
+        {
+            using (var game = new Session(peer)) AnyValueIsReadBackAndItsEntryIsReported(game);
+            NewsResumesAfterACursor(peer);
+        }
         Console.WriteLine("Sessions work in C#.");
     }
 
     static void ABadMoveChangesNothing()
     {
-        var script = new GameScript().Play(Ann, "Pay", Of(0)).Play(Ann, "Pay").Play(Ann, "Pay", 1).Play(Ann, "Ring")
-            .Play(Ann, "Pay", new Payment()).Play(Ann, "Pay", new { Note, Coins = long.MaxValue });
-        foreach (Fault fault in new[] { Fault.Illegal, Fault.Throw, Fault.BadTimer }) script.Play(Ann, "Misbehave", fault);
-        Checked<Bank> end = script.Wait(100).CheckDeterminism<Bank>();
-        Check(end.Outcomes.Select(it => it.Ok == true).SequenceEqual(Enumerable.Range(0, 9).Select(n => n == 0)), "only the first is taken");
-        Check(end.State.Paid.Values.SequenceEqual(UpTo(1)) && end.State.Other == 0, "the state is untouched");
-        Fails(() => end.State.Paid.Remove(0), "only a rule");
+        var script = new GameScript().Play(Ann, "pay", 0).Play(Ann, "pay").Play(Ann, "pay", "1").Play(Ann, "pay", 0.5).Play(Ann, "ring");
+        foreach (string code in new[] { "illegal", "missing.name", "for (;;);" }) script.Play(Ann, "misbehave", code);
+        Checked end = script.Wait(100).CheckDeterminism(Bank);
+        Check(end.Outcomes.Select(it => it.Ok == true).SequenceEqual(Enumerable.Range(0, 8).Select(n => n == 0)), "only the first is taken");
+        Check(Paid(end.State, Ann).SequenceEqual(new[] { 0 }) && end.State["other"].ToString() == "null", "the state is untouched");
+        Check(end.News.Any(it => it.Type == "failed" && ((string)it.Value).Contains("bank.js:")), "a failure names its line");
     }
 
-    static void MovesArePredictedAndOutlastCrashesAndAPatchStopsAnOldGame()
+    static void MovesArePredictedAndOutlastCrashesAndAGuestFollowsAPatch()
     {
-        var settings = new WorldSettings { RoundMs = 20, Voters = new[] { "host" } };
-        var ann = new Session<Bank2>(new Peer(new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = settings }));
-        Session<Bank> bob = null;
+        var settings = new WorldSettings { RoundMs = 20, Voters = new[] { "host" }, Game = Bank };
+        var ann = new Session(new Peer(new PeerOptions { DataDir = "ann", Listen = "127.0.0.1:0", Host = settings }));
+        Session bob = null;
         for (int life = 0, coins = 0; life < 3; life++)
         {
             bob?.Peer.Dispose();
-            bob = new Session<Bank>(new Peer(new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0", Ticket = ann.Peer.Ticket }));
+            bob = new Session(new Peer(new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0", Ticket = ann.Peer.Ticket }));
             Until(() => bob.Update() != null && bob.IsReady);
             while (coins < 100 * (life + 1))
             {
                 bob.Update();
-                bob.Play("Pay", Of(coins++));
-                bob.Play("Misbehave", Fault.Illegal);
-                Check(bob.Predicted.Paid.Values.SequenceEqual(UpTo(coins)) && bob.State.Paid.Count < coins, "a move shows at once");
+                bob.Play("pay", coins++);
+                bob.Play("misbehave", "illegal");
+                Check(Paid(bob.Predicted, bob.Account).SequenceEqual(Enumerable.Range(0, coins)) && Paid(bob.State, bob.Account).Length < coins, "a move shows at once");
                 Thread.Sleep(life);
             }
         }
-        var refused = bob.Play("Misbehave", Fault.Illegal);
-        Until(() => bob.Update() != null && ann.Update() != null && ann.IsReady && refused.IsCompleted);
-        Check(refused.Result.Reason == "no" && bob.State.Paid.Values.SequenceEqual(UpTo(300)), "each move happens once");
-        Fails(() => bob.Play("Pay", "much"), "no [Move]");
+        Check(Settle(bob, bob.Play("misbehave", "illegal")).Reason == "no" && Paid(bob.State, bob.Account).SequenceEqual(Enumerable.Range(0, 300)), "each move happens once");
+        Fails(() => bob.Play("pay", "much"), "no move");
 
         ann.ShowTentative();
-        Until(() => bob.Update() != null && bob.Play("Pay", Of(0)) != null && ann.Update().Any(it => it.Type == "tentative")
-            && ((Bank)ann.PredictedOfAnyVersion).Paid.Count > ((Bank)ann.StateOfAnyVersion).Paid.Count);
+        Until(() => bob.Update() != null && bob.Play("pay", 0) != null && ann.Update().Any(it => it.Type == "tentative")
+            && Paid(ann.Predicted, bob.Account).Length > Paid(ann.State, bob.Account).Length);
 
-        var activated = ann.Activate("ann/world.toml.owner-key");
-        Until(() => ann.Update() != null && activated.IsCompleted);
-        Check(ann.State.Total == 299 * 150 && ann.Predicted.Total == ann.State.Total, "the state is migrated");
-        Fails(() => Until(() => bob.Update() == null), "update the game");
+        Check(Settle(ann, ann.Activate("ann/world.toml.owner-key", Bank2)).Ok == true, "the patch is taken");
+        Check(ann.Version == 2 && ann.Predicted["total"].As<int>() == 299 * 150, "the state is migrated");
+        Until(() => ann.Update() != null && bob.Update() != null && bob.Position == ann.Position);
+        Check(bob.Hash == ann.Hash && bob.State.ToString() == ann.State.ToString(), "the guest has the same state");
         ann.Peer.Dispose();
         bob.Peer.Dispose();
     }
 
-    static void ABidWithAnUnsetStringAndASecondSessionAreRefused()
+    static void AnyValueIsReadBackAndItsEntryIsReported(Session game)
     {
-        using (var peer = new Peer(new PeerOptions { DataDir = "cy", Listen = "127.0.0.1:0", Host = new WorldSettings { RoundMs = 20 } }))
+        View kept = game.State["kept"];
+        Check(kept.Count == 0 && !kept[7].Exists && kept[7]["deep"].As<string>() == null, "a screen can draw before the state has loaded");
+        Fails(() => new Session(game.Peer), "has a session already");
+        Settle(game, game.Play("fill", 2001));
+        Check(kept.Count == 2001 && kept.Rows().Select(it => it.Value.As<long>()).SequenceEqual(Enumerable.Range(0, 2001).Select(it => (long)it * it)), "a table is read in order");
+        Check(kept.Rows("999").First().Key == "1000" && kept[12].As<int>() == 144, "any row can be reached");
+        Fails(() => kept[12].As<string>(), "expected a String");
+        Fails(() => kept[2000].As<byte>(), "expected a Byte");
+        var dice = new Random(1);
+        for (int turn = 0; turn < 20; turn++)
         {
-            var game = new Session<Sale>(peer);
-            Fails(() => new Session<Sale>(peer), "has a session already");
-            var opened = game.Play("Open");
-            Until(() => game.Update() != null && opened.IsCompleted);
-            Fails(() => game.Commit("lot", new Payment { Coins = 7 }), "Note is null");
-            Fails(() => game.Commit("lot", new { Inner = (Payment?)new Payment() }), "Inner.Note is null");
-            game.Commit("lot", Of(70));
-            Until(() => game.Update() != null && game.State.Best != null);
-            Check(game.State.Best.Equals(Of(70)), "the mended bid counts");
+            var parcel = new Parcel { Note = turn % 3 == 0 ? null : Note, Metal = (Metal)dice.Next(2), Marks = new List<int[]> { new[] { turn, dice.Next() } } };
+            parcel.Weight = new double?[] { null, 3, dice.NextDouble(), -1e300 * dice.NextDouble() }[turn % 4];
+            string key = "é" + dice.Next(3);
+            game.Play("keep", key, parcel);
+            Until(() => game.Update().Any(news => news.Entries.Any(it => it.SequenceEqual(new[] { "kept", key }))));
+            Parcel back = kept[key].As<Parcel>();
+            Check(back.Note == parcel.Note && back.Metal == parcel.Metal && back.Weight == parcel.Weight && back.Marks[0].SequenceEqual(parcel.Marks[0]), "a value comes back");
         }
+        Settle(game, game.Play("keep", "map", new Dictionary<string, object> { ["note"] = "small" }));
+        Check(kept["map"].As<Parcel>().Note == "small" && kept["map"].As<Dictionary<string, string>>()["note"] == "small", "members match in either case");
+        Fails(() => game.Play("keep", "none", double.NaN), "JSON has no");
+        Settle(game, game.Play("auction", 3000));
+        game.Commit("lot", new { coins = 70 });
+        Until(() => game.Update() != null && game.State["other"]["bids"][0]["coins"].As<int>() == 70);
     }
 
-    static Payment Of(int coins) => new Payment { Note = Note, Coins = coins };
+    static void NewsResumesAfterACursor(Peer peer)
+    {
+        var told = new List<News>();
+        Func<Session, bool> hasAll = game =>
+        {
+            told.AddRange(game.Update().Where(it => it.Type == "told"));
+            return 29L.Equals(told.LastOrDefault()?.Value);
+        };
+        using (var game = new Session(peer))
+        {
+            for (int coins = 0; coins < 30; coins++) game.Play("pay", coins);
+            Until(() => hasAll(game));
+        }
+        told.RemoveRange(10, 20);
+        using (var game = new Session(peer, after: told.Last().Cursor)) Until(() => hasAll(game));
+        Check(told.Select(it => (int)(long)it.Value).SequenceEqual(Enumerable.Range(0, 30)), "no news is lost or repeated");
+    }
 
-    static IEnumerable<Payment> UpTo(int count) => Enumerable.Range(0, count).Select(Of);
+    static int[] Paid(View state, string account) => state["purses"][account]["paid"].As<int[]>() ?? new int[0];
+
+    static Outcome Settle(Session game, Task<Outcome> move)
+    {
+        Until(() => game.Update() != null && move.IsCompleted);
+        return move.Result;
+    }
 
     static void Until(Func<bool> condition)
     {

@@ -1,18 +1,18 @@
 """Every event, at every peer, in one order.
 
-A `Session` plays a `Game` on a peer.
+A `Session` plays the world's game on a peer, and `build_game` builds a game's rules.
 `Peer` runs a peer inside this program. `Client` talks to one started with `murmuration run`.
 """
 
-from ._check import Checked, Script, check_determinism, player
+from typing import TYPE_CHECKING
+
+from ._check import Checked, Script, build_game, check_determinism, player
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
 from ._news import News, Outcome
 from ._options import CurrentSettings, Options, Settings, SettingsChange
 from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
-from ._record import Record
-from ._rules import Context, Game, Illegal, Reveal, move
 from ._session import Move, Session
 from ._types import (
     Cause,
@@ -40,6 +40,7 @@ from ._types import (
     Time,
     Unknown,
 )
+from ._views import Fields, Table
 
 __all__ = [
     "SHOWDOWN_PREFIX",
@@ -47,15 +48,13 @@ __all__ = [
     "Checked",
     "Client",
     "ClientStream",
-    "Context",
     "CurrentSettings",
     "Cursor",
     "Desync",
     "Event",
     "Fate",
-    "Game",
+    "Fields",
     "GivenUp",
-    "Illegal",
     "Item",
     "LateGap",
     "Lost",
@@ -71,9 +70,7 @@ __all__ = [
     "Publication",
     "Reach",
     "Receipt",
-    "Record",
     "Refused",
-    "Reveal",
     "Revealed",
     "Roll",
     "Script",
@@ -89,13 +86,24 @@ __all__ = [
     "StillPending",
     "Stopped",
     "Stream",
+    "Table",
     "Time",
     "Unknown",
+    "build_game",
     "certify",
     "check_determinism",
     "create_world",
-    "move",
     "peer_id",
     "player",
     "repair",
 ]
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> None:
+        if name not in ("Context", "Game", "Illegal", "Record", "Reveal", "move"):
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        raise ImportError(
+            f"`{name}` is gone, since a game's rules are now written in JavaScript or Rust; "
+            'see "Rewriting Python and C# rules" in CHANGELOG.md'
+        )

@@ -1,21 +1,38 @@
-"""The check for determinism, for a game's own tests."""
+"""Building rules, and playing them with no network, for a game's own tests."""
 
 from __future__ import annotations
 
 import hashlib
-import json
-import os
-import pkgutil
-import subprocess
-import sys
+import pathlib
+import tempfile
 from dataclasses import dataclass
-from typing import Any, Generic
+from typing import Any
 
-from ._news import Outcome
+from . import _native
+from ._news import News, Outcome, parse_news
+from ._options import Path
 from ._peer import _Calls
-from ._rules import Shell, to_json
-from ._session import G, ask
+from ._session import ask
 from ._types import Refused
+from ._views import Fields, frozen
+
+
+def build_game(rules: Path, out: Path | None = None) -> pathlib.Path:
+    """Builds a `.js` or `.ts` file of rules, as `murmuration game build` does, and checks them.
+
+    It returns the path of the module: `out`, or else the same file with the suffix `.wasm`.
+    """
+    module = pathlib.Path(out or pathlib.Path(rules).with_suffix(".wasm"))
+    try:
+        built = _native.build_game(pathlib.Path(rules))
+    except ValueError as error:
+        raise Refused("invalid_file", str(error), None) from None
+    with tempfile.TemporaryDirectory(dir=module.parent) as folder:
+        draft = pathlib.Path(folder, module.name)
+        draft.write_bytes(built)
+        check_determinism(draft, Script())
+        draft.replace(module)
+    return module
 
 
 def player(name: str) -> str:
@@ -44,9 +61,9 @@ class Script:
     def wait(self, ms: int) -> Script:
         return self._then({"wait": ms})
 
-    def activate(self) -> Script:
-        """The owner activates the next version."""
-        return self._then("activate")
+    def activate(self, module: Path) -> Script:
+        """The owner patches the world with another module."""
+        return self._then({"activate": module})
 
     def _then(self, step: Any) -> Script:
         self._steps.append(step)
@@ -54,44 +71,21 @@ class Script:
 
 
 @dataclass(frozen=True)
-class Checked(Generic[G]):
+class Checked:
     """How a script has ended."""
 
-    state: G
+    state: Fields
     outcomes: list[Outcome]
     """What became of each move."""
+    news: list[News]
     digest: str
-    """A hash of every state on the way. Pin it, to notice when a version's rules change."""
+    """A hash of every state on the way. Pin it, to notice when the rules change."""
 
 
-def check_determinism(game: type[G], script: Script) -> Checked[G]:
-    """Plays a script in the ways in which peers differ, and raises `Refused` if the states do.
-
-    If the game's class can be imported, it also plays in a program with another hash seed.
-    """
-    checked = _play(game, script._steps)
-    name = f"{game.__module__}:{game.__qualname__}"
-    if name.startswith("__main__:") or "<locals>" in name:
-        return checked
-    # It must import what this program did, and `-c` would look in the current folder first.
-    program = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import _replay; _replay()"
-    command = [sys.executable, "-c", program, *sys.path]
-    env = {**os.environ, "PYTHONHASHSEED": "random"}
-    task = to_json([name, script._steps])
-    if not subprocess.check_output(command, input=task, env=env, text=True).endswith(
-        checked.digest
-    ):
-        fault = "another program differs; use no `hash()`, and loop over no set that is not stored"
-        raise Refused("desync", f"the rules are not deterministic: {fault}", None)
-    return checked
-
-
-def _play(game: type[G], steps: list[Any]) -> Checked[G]:
-    shell = Shell(game)
-    answer = ask(_Calls(), shell, "check", [shell.versions, steps])
-    return Checked(shell.states[0], [Outcome(**it) for it in answer["outcomes"]], answer["digest"])
-
-
-def _replay() -> None:
-    name, steps = json.load(sys.stdin)
-    print(_play(pkgutil.resolve_name(name), steps).digest, end="")
+def check_determinism(module: Path, script: Script, *, topic: str | None = None) -> Checked:
+    """Plays a script on a module of rules, just as every peer would."""
+    request = {"module": module, "topic": topic, "steps": script._steps}
+    answer = ask(_Calls(), "script", request)
+    state, news = frozen(answer["state"]), [*map(parse_news, answer["news"])]
+    outcomes = [Outcome(**it) for it in answer["outcomes"]]
+    return Checked(Fields(lambda: state, state.__getitem__), outcomes, news, answer["digest"])

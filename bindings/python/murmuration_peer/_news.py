@@ -1,6 +1,7 @@
 """A session's news, until the game has dealt with it."""
 
 from collections import OrderedDict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -19,6 +20,9 @@ class Outcome:
         return self.ok is True
 
 
+_TAKEN = Outcome(True)
+
+
 @dataclass(slots=True)
 class News:
     """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
@@ -31,6 +35,9 @@ class News:
         "joined",
         "left",
         "told",
+        "changed",
+        "failed",
+        "logged",
         "patched",
         "unsaved",
         "loaded",
@@ -44,6 +51,16 @@ class News:
     cause: str | None = None
     id: int | None = None
     event: str | None = None
+    entries: Sequence[Sequence[str]] = ()
+    """What has `changed`: each a field, or a table and a row."""
+    cursor: str | None = None
+    """Names one of the world's news. A session that opens `after` it gives all that follows."""
+
+
+def parse_news(fields: dict[str, Any]) -> News:
+    if outcome := fields.get("outcome"):
+        fields["outcome"] = _TAKEN if outcome["ok"] else Outcome(**outcome)
+    return News(**fields)
 
 
 class NewsQueue:

@@ -10,6 +10,7 @@ Path = str | os.PathLike[str]
 class Settings(TypedDict, total=False):
     """A new world's settings. `murmuration world new --help` explains each."""
 
+    game: Path
     rules: str
     presence: bool
     voters: list[str]

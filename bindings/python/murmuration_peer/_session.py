@@ -9,39 +9,45 @@ import time
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from concurrent import futures
 from contextlib import contextmanager
-from os import fspath
-from typing import TYPE_CHECKING, Any, Generic, TypeVar
+from dataclasses import asdict, is_dataclass
+from functools import partial
+from os import PathLike, fspath
+from typing import TYPE_CHECKING, Any
 
-from ._arguments import read_move
-from ._interpreter import signals_held
-from ._news import News, NewsQueue, Outcome
+from ._news import News, NewsQueue, Outcome, parse_news
 from ._options import Path
 from ._peer import Peer, _Calls, _error, _plain
-from ._rules import Game, Shell, to_json
-from ._types import StillPending, Stopped
+from ._signals import signals_held
+from ._types import Refused, StillPending, Stopped
+from ._views import Fields, Reader
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
-G = TypeVar("G", bound=Game)
-_TAKEN = Outcome(True)
+
+def _for_json(value: Any) -> Any:
+    if isinstance(value, PathLike):
+        return fspath(value)
+    if is_dataclass(value) and not isinstance(value, type):
+        return asdict(value)
+    raise TypeError(f"JSON has no {type(value).__name__}")
 
 
-def ask(calls: _Calls, shell: Shell, verb: str, request: Any = None) -> Any:
-    """Makes one call of the native game layer, which gives the shell its orders meanwhile."""
-    answer = json.loads(calls.bridge.game(verb, to_json(request), shell))
-    cause, shell.interruption = shell.interruption, None
-    if cause and not isinstance(cause, Exception):
-        raise cause
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_for_json).encode
+
+
+def ask(calls: _Calls, verb: str, request: Any = None) -> Any:
+    """Makes one call of the native game layer."""
+    answer = json.loads(calls.bridge.game(verb, _to_json(request)))
     if "error" in answer:
-        raise _error(answer, None) from cause
+        raise _error(answer, None)
     return answer["ok"]
 
 
 class Move:
     """One of the player's moves. Wait for its `result()`, await it, or look at its `outcome`."""
 
-    def __init__(self, session: Session[Any], number: int) -> None:
+    def __init__(self, session: Session, number: int) -> None:
         self._session = session
         self.id = number
         self.outcome: Outcome | None = None
@@ -62,22 +68,25 @@ class Move:
 class Moves:
     """The game's moves, as methods that take no `ctx` and return a `Move` at once."""
 
-    def __init__(self, session: Session[Any]) -> None:
+    def __init__(self, session: Session) -> None:
         self.__session = session
 
     def __getattr__(self, name: str) -> Callable[..., Move]:
         return lambda *arguments: self.__session.play(name, *arguments)
 
 
-class Session(Generic[G]):
-    """One player's copy of a game. It goes on from its last snapshot, and sends its outbox.
+class Session:
+    """One player's copy of the world's game. It goes on from its last snapshot, and sends its outbox.
 
     The state changes only within `update()`, a loop over the news, or a wait. Threads may share a
     session, and hold its `lock` while they read the state. The end of a `with` block closes it, and
     has its peer leave the world.
+
+    It plays in one `topic`, if the game has any. With the `cursor` of an earlier session's news as
+    `after`, it gives exactly the news that followed.
     """
 
-    def __init__(self, peer: Peer, game: type[G]) -> None:
+    def __init__(self, peer: Peer, *, topic: str | None = None, after: str | None = None) -> None:
         self.peer = peer
         self.moves = Moves(self)
         self.lock = threading.RLock()
@@ -86,11 +95,13 @@ class Session(Generic[G]):
         """The world's time, as far as the state has got."""
         self.is_ready = False
         """Whether the state has caught up with the world, and moves are being sent."""
-        self._shell = Shell(game)
+        self.version = 0
+        """The version of the rules in force, once the state has loaded."""
+        self._readers = [Reader(partial(self._ask, "call"), it) for it in (False, True)]
         self._news = NewsQueue()
         self._open: dict[int, Move] = {}
         self._is_closed = False
-        account, unsettled = self._ask("open", self._shell.versions)
+        account, unsettled = self._ask("open", {"topic": topic, "after": after})
         self._ask("call", "keep_outcomes")
         self.account: str = account
         """This player's `ctx.account`."""
@@ -98,17 +109,22 @@ class Session(Generic[G]):
         """How many moves are in the outbox."""
 
     @property
-    def state(self) -> G:
-        """The final state. Ask each time, since a snapshot or a patch replaces the object."""
-        state: G = self._shell.states[0]
-        return state
+    def state(self) -> Fields:
+        """The final state, which is read-only."""
+        return self._fields(self._readers[0])
 
     @property
-    def predicted(self) -> G:
+    def predicted(self) -> Fields:
         """The state with the moves that are on their way, to draw."""
-        with self.lock, signals_held():
-            state: G = self._shell.states[self._ask("call", "predict")]
-        return state
+        return self._fields(self._readers[1])
+
+    def read(self, *path: str | int, predicted: bool = False) -> Any:
+        """A plain copy of the value at a path, or of the whole state. It is None if there is none."""
+        return self._readers[predicted].read("get", {"path": path}).get("value")
+
+    def hash(self) -> str:
+        """The hash of the final state, which is the same at every peer at this `position`."""
+        return str(self._ask("call", "hash"))
 
     def show_tentative(self, is_wanted: bool = True) -> None:
         """Predicts other players' moves too, from when they arrive."""
@@ -116,22 +132,27 @@ class Session(Generic[G]):
 
     def play(self, name: str, *arguments: Any) -> Move:
         """Puts a move in the outbox. It has exactly one turn, after the player's earlier moves."""
-        call = json.loads(to_json([name, *arguments]))
-        if not any(read_move(game, call) for game in self._shell.classes.values()):
-            raise TypeError(f"no @move of this game fits {name}{arguments}")
-        return self._post({"play": call})
+        try:
+            return self._post({"play": [name, *arguments]})
+        except Refused as error:
+            if str(error).startswith("no move"):
+                raise TypeError(str(error)) from None
+            raise
 
     def commit(self, name: str, value: Any = None) -> None:
         """Commits this player to a secret value in the open showdown of that name."""
         self._ask("call", {"commit": [name, value]})
 
-    def activate(self, owner_key: Path) -> Move:
-        """Has the whole world play by this game's newest rules, given the owner's key file."""
-        with signals_held():
-            return self._post({"activate": fspath(owner_key)})
+    def activate(self, owner_key: Path, module: Path, *, rescue: bool = False) -> Move:
+        """Has the whole world play by another module of rules, given the owner's key file.
+
+        With `rescue`, a game that is stuck gives up all events since it stuck.
+        """
+        patch = {"owner_key": owner_key, "module": module, "rescue": rescue}
+        return self._post({"activate": patch})
 
     def update(self) -> list[News]:
-        """Applies what has come, for a few milliseconds at most. Call it once a frame."""
+        """Brings the state up to date, and returns the news. Call it once a frame."""
         with self.lock:
             self._advance()
             return self._news.pop_all()
@@ -223,13 +244,21 @@ class Session(Generic[G]):
         with self.lock:
             if self._is_closed and verb != "close":
                 raise Stopped("this session is closed", "shut_down")
-            return ask(self.peer._calls, self._shell, verb, request)
+            return ask(self.peer._calls, verb, request)
+
+    def _fields(self, reader: Reader) -> Fields:
+        def field(name: str) -> Any:
+            with self.lock:
+                return reader.field(name)
+
+        return Fields(reader.kinds, field)
 
     def _post(self, request: dict[str, Any]) -> Move:
         with self.lock:
             made = Move(self, self._ask("call", request))
             self._open[made.id] = made
             self.unsettled += 1
+            self._readers[1].forget()
         return made
 
     def _changes_until(self, condition: Callable[[], object]) -> Iterator[futures.Future[None]]:
@@ -249,10 +278,12 @@ class Session(Generic[G]):
         update = self._ask("call", "update")
         self.position, self.time_ms = update["position"], update["time_ms"]
         self.is_ready, self.unsettled = update["is_ready"], update["unsettled"]
-        for fields in update["news"]:
-            if outcome := fields.get("outcome"):
-                fields["outcome"] = _TAKEN if outcome["ok"] else Outcome(**outcome)
-            if made := self._open.pop(fields.get("id"), None):
-                made.outcome = fields["outcome"]
-            self._news.add(News(**fields))
+        self.version = update["version"]
+        for reader in self._readers:
+            reader.is_loaded = self.version > 0
+            reader.forget()
+        for news in map(parse_news, update["news"]):
+            if news.id in self._open:
+                self._open.pop(news.id).outcome = news.outcome
+            self._news.add(news)
         return int(update["seen"])

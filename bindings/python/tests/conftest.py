@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from murmuration_peer import Client, Peer
+from murmuration_peer import Client, Peer, build_game
 
 PROGRAM = os.environ.get("MURMURATION", "murmuration")
+RULES = Path(__file__).parent / "rules"
 
 
 def state_at(peer: Peer | Client, at_least: int) -> tuple[int, bytes] | None:
@@ -63,3 +64,13 @@ def peers(tmp_path: Path) -> Iterator[list[Daemon]]:
     finally:
         for peer in peers:
             peer.kill()
+
+
+@pytest.fixture(scope="session")
+def bank(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return build_game(RULES / "bank.js", tmp_path_factory.mktemp("rules") / "bank.wasm")
+
+
+@pytest.fixture(scope="session")
+def bank2(bank: Path) -> Path:
+    return build_game(RULES / "bank2.js", bank.with_name("bank2.wasm"))

@@ -70,7 +70,8 @@ def test_two_programs_play_the_example(tmp_path: Path) -> None:
 def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
     page = (Path(__file__).parents[3] / "docs/tutorial.md").read_text()
     source = page.split("```python\n")[1].split("```")[0]
-    assert len(source.splitlines()) < 50
+    (tmp_path / "market.js").write_text(rules := page.split("```js\n")[1].split("```")[0])
+    assert len((rules + source).splitlines()) < 60
     source = re.sub(r"(folder|True})\)", rf'\1, listen="{HERE}")', source)
     games: list[subprocess.Popen[str]] = []
 

@@ -8,13 +8,13 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Daemon, state_at, wait_until
 
 from murmuration_peer import (
     Event,
-    Game,
     GivenUp,
     Item,
     Peer,
@@ -214,8 +214,9 @@ def test_the_owner_goes_on_without_bob(tmp_path: Path) -> None:
     ann.stop()
 
 
-def overruled(tmp_path: Path) -> tuple[Peer, Peer, Event]:
+def overruled(tmp_path: Path, **settings: Any) -> tuple[Peer, Peer, Event]:
     """Ann's peer, Bob's, and the event of his that her recovery gave up."""
+    create_world(tmp_path / "world.toml", round_ms=25, **settings)
     ann = enter(tmp_path, "ann")
     bob = enter(tmp_path, "bob", ann.status().contact)
     ann.stop()
@@ -233,13 +234,13 @@ def overruled(tmp_path: Path) -> tuple[Peer, Peer, Event]:
     return peer, bob, read
 
 
-def test_a_peers_states_go_on_when_its_session_repairs_it(tmp_path: Path) -> None:
-    ann, bob, _ = overruled(tmp_path)
+def test_a_peers_states_go_on_when_its_session_repairs_it(tmp_path: Path, bank: Path) -> None:
+    ann, bob, _ = overruled(tmp_path, game=bank)
     wait_until(lambda: bob.status().state == "diverged")
     states, seen = bob.states(), list[str]()
     reader = threading.Thread(target=lambda: seen.extend(it.state for it in states))
     reader.start()
-    game = Session(bob, Game)
+    game = Session(bob)
     game.wait_until(lambda: game.is_ready, 120)
     wait_until(lambda: "live" in seen or not reader.is_alive())
     bob.stop()
@@ -251,11 +252,11 @@ def test_a_peers_states_go_on_when_its_session_repairs_it(tmp_path: Path) -> Non
 @pytest.mark.parametrize("how", ["stop", "__exit__", "the session's __exit__"])
 @pytest.mark.parametrize("updates", [0, 1])
 def test_a_peer_that_is_stopped_during_its_repair_stays_stopped(
-    tmp_path: Path, how: str, updates: int
+    tmp_path: Path, bank: Path, how: str, updates: int
 ) -> None:
-    ann, bob, _ = overruled(tmp_path)
+    ann, bob, _ = overruled(tmp_path, game=bank)
     wait_until(lambda: bob.status().state == "diverged")
-    game = Session(bob, Game)
+    game = Session(bob)
     wait_until(lambda: any(it.cause == "recovery" for it in game.update()))
     for _update in range(updates):  # it begins the next run, which the session has yet to pass on
         wait_until(lambda: bob.status().state == "stopped")
@@ -274,10 +275,10 @@ def test_a_peer_that_is_stopped_during_its_repair_stays_stopped(
     ann.stop()
 
 
-def test_a_session_that_closes_during_its_repair_leaves_its_peer_running(tmp_path: Path) -> None:
-    ann, bob, _ = overruled(tmp_path)
+def test_a_session_that_closes_during_its_repair_leaves_its_peer_running(tmp_path: Path, bank: Path) -> None:
+    ann, bob, _ = overruled(tmp_path, game=bank)
     wait_until(lambda: bob.status().state == "diverged")
-    game = Session(bob, Game)
+    game = Session(bob)
     wait_until(lambda: any(it.cause == "recovery" for it in game.update()))
     game.close()
     bob.wait_until_live(120)
@@ -345,17 +346,17 @@ def test_every_call_to_a_peer_that_has_left_says_so(tmp_path: Path) -> None:
         assert stopped.value.cause == "left"
 
 
-def test_a_forked_worker_keeps_neither_the_folder_nor_the_ports(tmp_path: Path) -> None:
+def test_a_forked_worker_keeps_neither_the_folder_nor_the_ports(tmp_path: Path, bank: Path) -> None:
     program = """if True:
-        import multiprocessing
-        from murmuration_peer import Game, Peer, Session
-        def start(): return Session(Peer.host("ann", listen="127.0.0.1:0"), Game)
+        import multiprocessing, sys
+        from murmuration_peer import Peer, Session
+        def start(): return Session(Peer.host("ann", {"game": sys.argv[1]}, listen="127.0.0.1:0"))
         with start() as game:
             pool, first = multiprocessing.get_context("fork").Pool(1), game.peer.status().contact
             pool.map(abs, [1])
         with start() as game, pool:
             assert game.peer.status().contact == first"""
-    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, timeout=120, check=True)
+    subprocess.run([sys.executable, "-c", program, bank], cwd=tmp_path, timeout=120, check=True)
 
 
 def test_a_peer_keeps_its_folder_when_the_program_changes_its_own(

@@ -1,179 +1,194 @@
-"""The game layer: its state, its check, and sessions on real peers."""
+"""The game layer: building rules, scripts, and sessions on real peers."""
 
 import asyncio
 import copy
-import functools
-import heapq
 import json
 import random
 import re
+import signal
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from murmuration_peer import (
-    Context,
-    Game,
-    Illegal,
+    News,
     Options,
     Peer,
-    Record,
     Refused,
     Script,
     Session,
+    build_game,
     check_determinism,
-    move,
+    create_world,
     player,
 )
-from murmuration_peer._state import adopt, decode, encode, transact, undo
 
 HERE: Options = {"listen": "127.0.0.1:0"}
 ANN = player("ann")
 
 
-@dataclass
-class Purse(Record):
-    paid: list[int]
+def host(folder: Path, game: Path) -> Peer:
+    return Peer.host(folder, {"game": game, "round_ms": 20, "voters": ["host"]}, **HERE)
 
 
-class Bank(Game):
-    def __init__(self) -> None:
-        self.purses: dict[str, Purse] = {}
-        self.other: Any = None
-
-    @move
-    def pay(self, ctx: Context, coins: int) -> None:
-        self.purses.setdefault(ctx.account, Purse([])).paid.append(coins)
-
-    @move
-    def misbehave(self, ctx: Context, how: str) -> None:
-        self.pay(ctx, 666)
-        ctx.after(5, self.ring, (1, b"2"))
-        if how == "illegal":
-            raise Illegal("no")
-        self.other = eval(how, globals(), {"self": self, "heapq": heapq, "time": time})
-
-    def ring(self, ctx: Context, token: Any) -> None:
-        self.other = ctx.now, token
-
-
-class Bank2(Bank):
-    version, previous = 2, Bank
-
-    def migrate(self, ctx: Context, old: Bank) -> None:
-        super().migrate(ctx, old)
-        self.other = "patched"
-
-
-EDITS = """d[k]=n;d[k]=[n];d.pop(k);d.popitem();d.setdefault(k,{})[n]=n;d.update({k:{n}});d|={k:n}
-d.clear();del d[k];d[k].append({});d[k].add(n);d[k][0][n]=k;l.append([n]);l.pop();l.pop(n);l.reverse()
-l.insert(n,{k:n});l[n]=[k];l[n:n+2]=[{}];del l[n];del l[::2];l+=[n,[]];l.remove(n);l.sort(key=repr)
-l[n].append(n);l[n][k]=n;l.clear();s.add(k);s.remove(k);s|={n};s-={n};s&={2,"1"};s.clear()"""
-
-
-def test_the_state_acts_as_plain_data_does_and_any_rule_can_be_undone() -> None:
-    dice = random.Random(1)
-    plain: dict[str, Any] = {"d": {}, "l": [], "s": set()}
-    state = adopt(plain)
-    for _ in range(3000):
-        names = {
-            "k": dice.choice([1, True, "1", "$", (1, None), b"", 2.5]),
-            "n": dice.randint(-3, 3),
-        }
-        edits = ";".join(dice.choices(re.split("[;\n]", EDITS), k=dice.randint(1, 4)))
-        before = json.dumps(encode(state))
-        try:
-            changes = transact(lambda: exec(edits, {**state, **names}))  # noqa: B023, S102
-            if dice.random() < 0.3:
-                undo(changes)
-        except (LookupError, AttributeError, TypeError, ValueError):
-            changes = []
-        if changes:
-            exec(edits, {**plain, **names})  # noqa: S102
-        else:
-            assert json.dumps(encode(state)) == before, edits
-        saved = json.dumps(encode(state))
-        assert saved == json.dumps(encode(adopt(plain))), edits
-        assert copy.deepcopy(decode(json.loads(saved), "")) == plain
-
-
-def test_a_move_that_is_illegal_malformed_or_throws_changes_nothing() -> None:
-    faults = ["illegal", "1/0", "object()", "float('nan')", "self", "9**9999"]
-    faults.append("heapq.heappush([*self.purses.values()][0].paid, 1)")
-    calls: list[Any] = [["misbehave", it] for it in faults]
-    calls += [["pay"], ["pay", "1"], ["pay", True], ["pay", 1, 2], ["ring", 1], ["__init__"], [{}]]
+def test_a_move_that_is_illegal_malformed_or_fails_changes_nothing(bank: Path) -> None:
+    calls: list[Any] = [["misbehave", it] for it in ("illegal", "missing.name", "for (;;);")]
+    calls += [["pay"], ["pay", "1"], ["pay", True], ["pay", 1, 2], ["ring"], ["constructor"], [{}]]
     script = Script().play(ANN, "pay", 1)
     for call in calls:
         script.play(ANN, *call)
-    checked = check_determinism(Bank, script.wait(100))
+    checked = check_determinism(bank, script.wait(100))
     assert [it.ok for it in checked.outcomes] == [True] + [False] * len(calls)
-    assert vars(checked.state) == {"purses": {ANN: Purse([1])}, "other": None}
-    with pytest.raises(RuntimeError, match="only a rule"):
-        checked.state.purses[ANN].paid.append(2)
+    assert "bank.js:" in str(checked.outcomes[2].reason)
+    assert (checked.state.purses, checked.state.other) == ({ANN: {"paid": [1]}}, None)
+    assert [it.value for it in checked.news if it.type == "told"] == [1]
 
 
-async def coroutine(self: Game, ctx: Context) -> None:
-    pass
+def test_timers_showdowns_and_patches_run_in_a_script(bank: Path, bank2: Path) -> None:
+    script = Script().wait(10).play(ANN, "misbehave", "0").activate(bank2)
+    checked = check_determinism(bank, script.wait(5))
+    assert (checked.state.other, checked.state.total) == (15, 666)
+    script.play(ANN, "auction", 100).commit(ANN, "lot", 70).wait(200)
+    assert check_determinism(bank, script).state.other.bids == [70]
+    assert check_determinism(bank, script).digest != checked.digest
 
 
-def generator(self: Game, ctx: Context) -> Any:
-    yield
+@pytest.mark.parametrize(
+    ("rules", "words"),
+    [
+        ("class extends Game {\n  let }", "rules.js:3"),
+        ("class extends Game { static moves = { fly: [] } }", "fly"),
+        ("class extends Game { start() {\nnull.name } }", "rules.js:3"),
+    ],
+)
+def test_rules_with_a_mistake_are_not_built(tmp_path: Path, rules: str, words: str) -> None:
+    source = tmp_path / "rules.js"
+    source.write_text(f'import {{ Game }} from "murmuration-peer";\nexport default {rules}')
+    with pytest.raises(Refused, match=words):
+        build_game(source)
+    assert [*tmp_path.iterdir()] == [source]
 
 
-async def async_generator(self: Game, ctx: Context) -> Any:
-    yield
+def test_no_world_is_made_for_a_game_that_cannot_load(tmp_path: Path) -> None:
+    (game := tmp_path / "game.wasm").write_bytes(b"\0asm\1\0\0\0")
+    for bad in (game, tmp_path / "absent.wasm", Path(__file__)):
+        with pytest.raises(Refused):
+            host(tmp_path / "ann", bad)
+        with pytest.raises(Refused):
+            create_world(tmp_path / "world.toml", game=bad)
+    assert not [*tmp_path.rglob("world.toml")]
 
 
-@functools.wraps(coroutine)
-def wrapped(self: Game, ctx: Context) -> Any:
-    return coroutine(self, ctx)
+def test_a_program_with_rules_in_python_is_told_how_to_upgrade() -> None:
+    with pytest.raises(ImportError, match="Rewriting Python and C# rules"):
+        exec("from murmuration_peer import Game")  # noqa: S102
+    assert "# Rewriting Python and C# rules" in (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
 
 
-@pytest.mark.parametrize("rule", [coroutine, generator, async_generator, wrapped])
-def test_a_rule_that_would_not_run_to_its_end_is_refused(rule: Any) -> None:
-    name = rule.__name__
-    with pytest.raises(TypeError, match=f"`{name}` must run to its end"):
-        move(rule)
-    for hook in ("start", "joined", "left", "migrate"):
-        with pytest.raises(TypeError, match=f"`{hook}` must run to its end"):
-            check_determinism(type("Lazy", (Game,), {hook: rule}), Script())
-    timed = {name: rule, "start": lambda self, ctx: ctx.after(1, getattr(self, name))}
-    with pytest.raises(Refused, match=f"`{name}` must run to its end"):
-        check_determinism(type("Lazy", (Game,), timed), Script())
+def test_the_views_and_the_changed_entries_follow_any_moves(tmp_path: Path, bank: Path) -> None:
+    dice, model, mirror = random.Random(1), dict[str, Any](), dict[str, Any]()
+    keys = ["7", "-1", "07", "10", "", "items", "é😀", "__proto__x"]
+    values = [None, None, 0, False, "", 1.5, 2**53 - 1, [[1], {"2": []}], {"a": {"7": None}}]
+    with Session(host(tmp_path, bank)) as game:
+        assert len(game.state.kept) == 0 and 7 not in game.predicted.kept
+        game.wait_until(lambda: game.is_ready, 120)
+        for _ in range(30):
+            for _ in range(dice.randrange(1, 6)):
+                key = dice.choice(keys)
+                model[key] = dice.choice(values)
+                game.moves.keep(key, model[key])
+                assert game.predicted.other == model[key]
+                model = {key: it for key, it in model.items() if it is not None}
+                assert game.predicted.kept == model == game.read("kept", predicted=True)
+            game.wait_until(lambda: game.unsettled == 0, 120)
+            for field, *row in (entry for news in game.update() for entry in news.entries):
+                if field == "kept" and row:
+                    mirror[row[0]] = game.state.kept.get(row[0])
+            assert {key: it for key, it in mirror.items() if it is not None} == model
+            assert game.state.kept == model and len(game.state.kept) == len(model)
+            assert (7 in game.state.kept) == ("7" in model)
 
 
-def test_timers_and_patches_run_in_a_script() -> None:
-    script = Script().wait(10).play(ANN, "misbehave", "0").activate()
-    assert check_determinism(Bank2, script.wait(5)).state.other == (15, (1, b"2"))
+def test_a_table_is_read_in_order_and_nothing_can_be_changed(tmp_path: Path, bank: Path) -> None:
+    with Session(host(tmp_path, bank)) as game:
+        game.moves.fill(2001)
+        assert game.moves.keep("list", {"7": [1]}).result(120)
+        state, kept = game.state, game.state.kept
+        assert [*kept] == [*map(str, range(2001)), "list"] and sum([*kept.values()][:4]) == 14
+        assert next(kept.rows(after=999)) == ("1000", 10**6) and kept[12] == 144
+        assert [*state] == ["kept", "other", "purses"] and state["other"][7] == [1]
+        assert game.read("kept", "list", 7, 0) == 1 and game.read("kept", 5000) is None
+        with pytest.raises(AttributeError, match="no field `gold`"):
+            _ = state.gold
+        for edit in ("state.other = 1", "kept[1] = 1", "del kept[1]", "state.other[7].append(1)"):
+            with pytest.raises(TypeError, match="only a rule"):
+                exec(edit, {"state": state, "kept": kept})  # noqa: S102
+        copy.deepcopy(state.other)["7"].append(2)
+        assert json.dumps(state.other) == '{"7": [1]}'
 
 
-@pytest.mark.parametrize("fault", ["random.random()", "int(time.time())", "[*set('abcdefghijkl')]"])
-def test_the_check_finds_a_planted_fault(fault: str) -> None:
-    with pytest.raises(Refused, match="not deterministic"):
-        check_determinism(Bank, Script().play(ANN, "misbehave", fault))
+def test_a_session_resumes_its_news_after_a_cursor(tmp_path: Path, bank: Path) -> None:
+    def told(game: Session, last: int) -> list[News]:
+        news: list[News] = []
+        for it in game:
+            news += [it] if it.type == "told" else []
+            if news and news[-1].value == last:
+                return news
+        raise AssertionError("the news has ended")
+
+    with host(tmp_path, bank) as peer:
+        game = Session(peer)
+        for coins in range(1200):
+            game.moves.pay(coins)
+        cursor = told(game, 700)[-1].cursor
+        game.wait_until(lambda: game.unsettled == 0, 120)
+        game.close()
+        game = Session(peer, after=cursor)
+        assert [it.value for it in told(game, 1199)] == [*range(701, 1200)]
+        game.close()
 
 
-def host(folder: Path) -> Peer:
-    return Peer.host(folder, {"round_ms": 20, "voters": ["host"]}, **HERE)
+def test_what_a_signals_handler_raises_loses_no_outcome(tmp_path: Path, bank: Path) -> None:
+    def on_signal(_: int, frame: Any) -> None:
+        if is_armed:
+            is_armed.clear()
+            raise TimeoutError
+
+    is_armed: list[bool] = []
+    before = signal.signal(signal.SIGALRM, on_signal)
+    try:
+        with Session(host(tmp_path, bank)) as game:
+            moves = [game.moves.pay(coins) for coins in range(300)]
+            signal.setitimer(signal.ITIMER_REAL, 0.0003, 0.0003)
+            while game.unsettled:
+                try:
+                    is_armed.append(True)
+                    game.update()
+                    is_armed.clear()
+                except TimeoutError:
+                    pass
+            assert all(it.outcome for it in moves)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, before)
 
 
-def test_each_move_happens_once_although_its_program_is_killed(tmp_path: Path) -> None:
+def test_each_move_happens_once_although_its_program_is_killed(tmp_path: Path, bank: Path) -> None:
     program = """if True:
         import os, sys, test_session as t
         ticket, folder, run = sys.argv[1], sys.argv[2], int(sys.argv[3])
-        game = t.Session(t.Peer.join(ticket, folder, **t.HERE), t.Bank)
+        game = t.Session(t.Peer.join(ticket, folder, **t.HERE))
         game.wait_until(lambda: run == 0 or game.is_ready)
         for coins in range(run * 200, run * 200 + 200):
             game.moves.pay(coins)
             t.time.sleep(run % 2 / 1000)
             game.update()
         os.kill(os.getpid(), 9)"""
-    with Session(host(tmp_path / "ann"), Bank) as ann:
+    with Session(host(tmp_path / "ann", bank)) as ann:
         for run in range(4):
             command = [
                 sys.executable,
@@ -185,19 +200,19 @@ def test_each_move_happens_once_although_its_program_is_killed(tmp_path: Path) -
             ]
             assert subprocess.call(command, cwd=Path(__file__).parent, timeout=120) == -9
             ann.update()
-        with Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE), Bank) as bob:
+        with Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE)) as bob:
             assert bob.moves.pay(800).result(120)
             ann.wait_until(lambda: ann.position >= bob.position, 120)
-            assert ann.state.purses == bob.state.purses == {bob.account: Purse([*range(801)])}
+            assert ann.state.purses == bob.state.purses == {bob.account: {"paid": [*range(801)]}}
 
 
 def test_an_outcome_waits_until_the_game_has_had_it(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, bank: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("murmuration_peer._news._KEPT", 3)
     heard: list[int] = []
-    with host(tmp_path / "ann") as peer:
-        game = Session(peer, Bank)
+    with host(tmp_path / "ann", bank) as peer:
+        game = Session(peer)
         for coins in range(20):
             game.moves.pay(coins)
         game.wait_until(lambda: game.unsettled == 0, 120)
@@ -207,44 +222,40 @@ def test_an_outcome_waits_until_the_game_has_had_it(
                 break
         for _ in range(2):
             game.close()
-            game = Session(peer, Bank)
+            game = Session(peer)
             assert game.moves.pay(-1).result(120)
             heard += [it.value[1] for it in game.update() if it.type == "settled"]
     assert heard == [*range(20), -1, -1]
 
 
-def test_moves_are_predicted_and_a_patch_stops_an_old_game(tmp_path: Path) -> None:
+def test_moves_are_predicted_and_a_guest_follows_a_patch(tmp_path: Path, bank: Path, bank2: Path) -> None:
     async def play() -> None:
-        ann = Session(host(tmp_path / "ann"), Bank2)
-        bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE), Bank)
+        ann = Session(host(tmp_path / "ann", bank))
+        bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE))
         async with ann, bob:
             await ann.until(lambda: ann.is_ready)
-            # A game that first looks after the patch may start from its snapshot, and so has no state.
-            await bob.until(lambda: bob.is_ready)
             for coins in range(50):
                 ann.moves.pay(coins)
                 refused = ann.moves.misbehave("illegal")
                 assert ann.predicted.purses[ann.account].paid == [*range(coins + 1)]
-                assert coins not in ann.state.purses.get(ann.account, Purse([])).paid
+                assert coins not in ann.state.purses.get(ann.account, {"paid": []})["paid"]
                 await asyncio.sleep(0.005)
                 ann.update()
             assert (await refused).reason == "no"
             with pytest.raises(TypeError):
                 ann.moves.pay("much")
-            assert await ann.activate(tmp_path / "ann/world.toml.owner-key")
-            assert (type(ann.state), ann.state.other) == (Bank2, "patched")
-            assert vars(ann.predicted) == vars(ann.state)
-            with pytest.raises(Refused, match="update the game"):
-                async for _ in bob:
-                    pass
-            assert bob.state.purses == ann.state.purses
+            assert await ann.activate(tmp_path / "ann/world.toml.owner-key", bank2)
+            assert (ann.version, ann.state.total) == (2, 49 * 25)
+            assert ann.read(predicted=True) == ann.read()
+            await bob.until(lambda: bob.position == ann.position)
+            assert (bob.read(), bob.hash()) == (ann.read(), ann.hash())
 
     asyncio.run(asyncio.wait_for(play(), 120))
 
 
-def test_another_players_move_shows_before_it_is_final(tmp_path: Path) -> None:
-    ann = Session(Peer.host(tmp_path / "ann", {"voters": ["host"]}, **HERE), Bank)
-    bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE), Bank)
+def test_another_players_move_shows_before_it_is_final(tmp_path: Path, bank: Path) -> None:
+    ann = Session(Peer.host(tmp_path / "ann", {"game": bank, "voters": ["host"]}, **HERE))
+    bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE))
     ann.show_tentative()
     deadline = time.monotonic() + 120
     shown: list[Any] = []
@@ -260,11 +271,10 @@ def test_another_players_move_shows_before_it_is_final(tmp_path: Path) -> None:
     bob.peer.stop()
 
 
-def test_two_programs_play_the_market_which_is_little_but_its_rules(tmp_path: Path) -> None:
-    source = (Path(__file__).parent.parent / "examples/market.py").read_text()
-    glue = re.sub(r'(?s)^""".*?"""|class Market.*?\n\n\n', "", source)
-    assert len([line for line in glue.splitlines() if line]) <= 20
-    source = re.sub(r"(argv\[1]|True})\)", r"\1, **" + repr(HERE) + ")", source)
+def test_two_programs_play_the_market(tmp_path: Path) -> None:
+    example = Path(__file__).parent.parent / "examples/market.py"
+    source = example.read_text().replace("__file__", repr(str(example)))
+    source = re.sub(r"(argv\[1]|\)})\)", r"\1, **" + repr(HERE) + ")", source)
     command = ["timeout", "120", sys.executable, "-uc", source]
     pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
 

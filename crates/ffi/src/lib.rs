@@ -51,9 +51,14 @@ pub unsafe extern "C" fn murmuration_world_new_with(
     settings: *const WorldSettings,
 ) -> Code {
     guard(|| unsafe {
-        let chosen = settings::world(required(settings.cast_mut(), "settings")?.as_ref(), None)?;
+        let (given, path) = (required(settings.cast_mut(), "settings")?.as_ref(), text(path, "path")?);
+        let (chosen, game) = (settings::world(given, None)?, settings::game(given, None)?);
         let adjust = |world: &mut World| chosen.apply(world);
-        WorldFile::create(Path::new(text(path, "path")?), adjust).map_err(Failure::failed)?;
+        let created = match game {
+            Some(module) => WorldFile::create_for_game(Path::new(path), &module, adjust),
+            None => WorldFile::create(Path::new(path), adjust),
+        };
+        created.map_err(Failure::failed)?;
         Ok(Code::Ok)
     })
 }
@@ -380,29 +385,26 @@ pub unsafe extern "C" fn murmuration_stop(peer: *mut Peer) -> Code {
     })
 }
 
-/// A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
-/// Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
-/// until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
-/// verb `check` needs no `peer`.
+/// A call of the game layer, which plays the world's module of rules. The request and `*answer` are JSON, and that is
+/// valid until this thread's next call. `examples/market.c` is a whole game, and `crates/game/src/shell` has every call.
+///
+/// - The verb `open` begins a session, given `{}` or a `topic` and a cursor to resume `after`. `close` ends it.
+/// - `call` takes `"update"` once a frame, which gives the news. It also takes `{"play": ["claim", 7]}`,
+///   `{"get": {"path": ["land", 7], "predicted": true}}`, `rows`, `count`, `commit`, `activate` and `"hash"`.
+/// - `script` plays some steps on a module with no network, and needs no `peer`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_game(
     peer: *mut Peer,
     verb: *const c_char,
     request: *const c_char,
-    shell: Option<unsafe extern "C" fn(order: *const c_char) -> *const c_char>,
     answer: *mut *const c_char,
 ) -> Code {
     guard(|| unsafe {
         let (verb, request, answer) =
             (text(verb, "verb")?, text(request, "request")?, required(answer, "answer")?);
-        let shell = shell.ok_or_else(|| Failure::argument("shell", "it must not be NULL"))?;
-        let obey = &mut |order: &str| {
-            let reply = text(shell(boundary::c_string(order).as_ptr()), "shell");
-            reply.map(str::to_owned).map_err(|_| "its code has failed".to_owned())
-        };
         let json = match peer.as_ref() {
-            Some(peer) => peer.game(verb, request, obey),
-            None => Slot::default().call(&None.into(), verb, request, obey),
+            Some(peer) => peer.game(verb, request),
+            None => Slot::default().call(&None.into(), verb, request),
         };
         answer.write(boundary::lend(&json.map_err(|error| match error {
             GameError::Stopped(stopped) => Failure::stopped(stopped),

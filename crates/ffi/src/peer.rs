@@ -12,7 +12,7 @@ use murmuration::{
     describe_recovery,
 };
 use murmuration_game::GameError;
-use murmuration_game::shell::{Shell, Slot};
+use murmuration_game::shell::Slot;
 
 use crate::boundary::{Failure, block_on};
 use crate::types::{Item, Kind, c_text};
@@ -110,9 +110,8 @@ impl Peer {
         &self,
         verb: &str,
         request: &str,
-        shell: Shell<'_>,
     ) -> Result<String, GameError> {
-        self.session.call(&self.node, verb, request, shell)
+        self.session.call(&self.node, verb, request)
     }
 
     pub(crate) fn publish(

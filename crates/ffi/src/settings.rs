@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use murmuration::{BadPlace, Bookmark, HistoryId, PeerId, Position, WorldFile, parse_voters};
+use murmuration::{BadPlace, Bookmark, Bytes, HistoryId, PeerId, Position, WorldFile, parse_voters};
+use murmuration_bridge::read_game;
 
 use crate::boundary::{Failure, optional_text, parse, text};
 use crate::types::{Options, WorldSettings};
@@ -32,12 +33,19 @@ pub unsafe fn world(
     })
 }
 
+/// The module that the settings name, if they name one.
+pub unsafe fn game(given: &WorldSettings, data_dir: Option<&str>) -> Result<Option<Bytes>, Failure> {
+    let path = unsafe { optional_text(given.game, "game") }?;
+    path.map(|it| read_game(Path::new(it), data_dir.map(Path::new))).transpose().map_err(|(code, words)| Failure::new(code, words))
+}
+
 pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> {
     let optional = |pointer, name| unsafe { optional_text(pointer, name) };
     let data_dir = unsafe { text(given.data_dir, "data_dir") }?;
     let rules = optional(given.rules, "rules")?;
     let (file, ticket) =
         (optional(given.world_file, "world_file")?, optional(given.ticket, "ticket")?);
+    let mut game = None;
     let options = match (file, ticket, unsafe { given.host.as_ref() }) {
         (Some(file), None, None) => {
             let world = WorldFile::load(Path::new(file)).map_err(Failure::failed)?;
@@ -50,6 +58,7 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
             let me = murmuration::peer_id(Path::new(data_dir)).map_err(Failure::failed)?;
             let mut chosen = unsafe { world(settings, Some(me)) }?;
             chosen.rules = chosen.rules.or(rules.map(Into::into));
+            game = unsafe { self::game(settings, Some(data_dir)) }?;
             murmuration::Options::host(data_dir, |world, _| chosen.apply(world))
         }
         (None, None, None) => murmuration::Options::resume(data_dir),
@@ -86,7 +95,7 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
     options.counter_file = optional(given.counter_file, "counter_file")?.map(Into::into);
     options.no_port_mapping = given.no_port_mapping;
     options.search_lan = given.search_lan.or(options.search_lan);
-    options.rules = rules.map(Into::into);
+    (options.rules, options.game) = (rules.map(Into::into), game.map(Into::into));
     options.found |= given.found;
     options.trust_folder = given.trust_folder;
     options.follow_only = given.follow_only;

@@ -57,6 +57,8 @@ pub struct WorldSettings {
     pub rollbacks: u8,
     /// Whether to use a `rollbacks` of 0.
     pub has_rollbacks: bool,
+    /// The path of the world's module of rules, from `murmuration game build`. NULL means none.
+    pub game: *const c_char,
 }
 
 /// A switch whose default depends on the other options.

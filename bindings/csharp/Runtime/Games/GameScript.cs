@@ -19,7 +19,7 @@ namespace Murmuration.Games
 
         /// <summary>A player makes a move.</summary>
         public GameScript Play(string player, string move, params object[] arguments) =>
-            Then(new { play = new object[] { player, RuleBook.Call(move, arguments) } });
+            Then(new { play = new object[] { player, Session.Move(move, arguments) } });
 
         /// <summary>A player joins.</summary>
         public GameScript Join(string player) => Then(new { join = player });
@@ -33,17 +33,20 @@ namespace Murmuration.Games
         /// <summary>World time passes.</summary>
         public GameScript Wait(long ms) => Then(new { wait = ms });
 
-        /// <summary>The owner activates the next version.</summary>
-        public GameScript Activate() => Then("activate");
+        /// <summary>The owner patches the world with the module at this path.</summary>
+        public GameScript Activate(string module) => Then(new { activate = module });
 
-        /// <summary>Plays the script in the ways in which peers differ.</summary>
-        /// <exception cref="MurmurationException">The states differed. Its code is <see cref="ErrorCode.Desync"/>.</exception>
-        public Checked<T> CheckDeterminism<T>() where T : Game
+        /// <summary>Plays the script on the module at this path, just as every peer would.</summary>
+        public Checked CheckDeterminism(string module, string topic = null)
         {
-            var shell = new Shell(typeof(T));
-            var answer = (Dictionary<string, object>)shell.Ask(null, "check", new object[] { shell.Versions, steps });
-            var outcomes = ((List<object>)answer["outcomes"]).ConvertAll(it => new Outcome(it));
-            return new Checked<T> { State = shell.States[0] as T, Outcomes = outcomes, Digest = (string)answer["digest"] };
+            var answer = (Dictionary<string, object>)Session.Ask(null, "script", new { module, topic, steps });
+            return new Checked
+            {
+                State = new View(answer["state"]),
+                Outcomes = ((List<object>)answer["outcomes"]).ConvertAll(it => new Outcome(it)),
+                News = ((List<object>)answer["news"]).ConvertAll(it => new News(it)),
+                Digest = (string)answer["digest"],
+            };
         }
 
         GameScript Then(object step)
@@ -54,13 +57,15 @@ namespace Murmuration.Games
     }
 
     /// <summary>How a script has ended.</summary>
-    public sealed class Checked<T>
+    public sealed class Checked
     {
-        /// <summary>The last state, or null if that is of an older version.</summary>
-        public T State;
+        /// <summary>The last state.</summary>
+        public View State;
+        /// <summary>All that happened on the way.</summary>
+        public List<News> News;
         /// <summary>What became of each move.</summary>
         public List<Outcome> Outcomes;
-        /// <summary>A hash of every state on the way. Pin it, to notice when a version's rules change.</summary>
+        /// <summary>A hash of every state on the way. Pin it, to notice when the rules change.</summary>
         public string Digest;
     }
 }

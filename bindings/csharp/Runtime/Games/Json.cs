@@ -9,86 +9,23 @@ using System.Text;
 
 namespace Murmuration.Games
 {
-    /// <summary>A game's values as JSON, which .NET Standard 2.0 lacks. The same value is always the same text.</summary>
+    /// <summary>A game's values as JSON, which .NET Standard 2.0 lacks.</summary>
     internal static class Json
     {
         const int MaxDepth = 64;
         static readonly CultureInfo Plain = CultureInfo.InvariantCulture;
         static readonly ConcurrentDictionary<Type, FieldInfo[]> fields = new ConcurrentDictionary<Type, FieldInfo[]>();
-        static readonly ConcurrentDictionary<Type, string> faults = new ConcurrentDictionary<Type, string>();
 
-        /// <summary>An object that was read. Of members with one name, the dictionary has the last.</summary>
-        internal sealed class Members : Dictionary<string, object>
-        {
-            internal readonly List<KeyValuePair<string, object>> InOrder = new List<KeyValuePair<string, object>>();
-
-            /// <summary>The values of some fields. Those that share a <see cref="Name"/> take its last members, in the order that they were written.</summary>
-            internal object[] Of(FieldInfo[] fields)
-            {
-                var left = new List<KeyValuePair<string, object>>(InOrder);
-                var values = new object[fields.Length];
-                for (int at = fields.Length - 1; at >= 0; at--)
-                {
-                    string name = Name(fields[at]);
-                    int found = left.FindLastIndex(it => it.Key == name);
-                    if (found < 0) throw new KeyNotFoundException($"a value lacks {name}");
-                    values[at] = left[found].Value;
-                    left.RemoveAt(found);
-                }
-                return values;
-            }
-        }
-
-        /// <summary>A value as it was when this was made.</summary>
-        internal sealed class Written
-        {
-            internal readonly string Text;
-
-            internal Written(object value) { Text = Write(value); }
-        }
-
-        internal static FieldInfo[] Fields(Type type) => fields.GetOrAdd(type, it =>
+        static FieldInfo[] Fields(Type type) => fields.GetOrAdd(type, it =>
         {
             var own = it.GetFields(BindingFlags.Instance | BindingFlags.Public | BindingFlags.NonPublic | BindingFlags.DeclaredOnly);
-            var all = it.BaseType == null ? own : own.Concat(Fields(it.BaseType));
-            return all.OrderBy(field => field.Name, StringComparer.Ordinal).ToArray();
+            return it.BaseType == null ? own : own.Concat(Fields(it.BaseType)).ToArray();
         });
 
         /// <summary>An enum counts as its underlying type.</summary>
-        static bool IsWhole(Type type) => Type.GetTypeCode(type) >= TypeCode.SByte && Type.GetTypeCode(type) <= TypeCode.Int64;
+        static bool IsNumber(Type type) => Type.GetTypeCode(type) >= TypeCode.SByte && Type.GetTypeCode(type) <= TypeCode.Decimal;
 
-        static bool IsStruct(Type type) => type.IsValueType && !type.IsPrimitive && Type.GetTypeCode(type) == TypeCode.Object;
-
-        /// <summary>Throws unless values of a type never change, and are alike on every machine.</summary>
-        internal static void RequireValue(Type type, string name)
-        {
-            if (Fault(type) != null)
-                throw new ArgumentException($"{name}{Fault(type)}; use bool, string, integers up to long, enums, structs of those, or a readonly Table of the game");
-        }
-
-        /// <summary>Why a state cannot hold a type, in words that follow a field's name, or else null.</summary>
-        static string Fault(Type given) => faults.GetOrAdd(Nullable.GetUnderlyingType(given) ?? given, type =>
-        {
-            if (!IsStruct(type)) return IsWhole(type) || type == typeof(string) || type == typeof(bool) ? null : $" cannot be a {type.Name}";
-            // Reflection shows only the first element of these.
-            if (type.CustomAttributes.Any(it => it.AttributeType.Name == "UnsafeValueTypeAttribute" || it.AttributeType.Name == "InlineArrayAttribute"))
-                return " cannot be a fixed buffer or an inline array";
-            return Fields(type).Where(it => Fault(it.FieldType) != null).Select(it => $".{it.Name}{Fault(it.FieldType)}").FirstOrDefault();
-        });
-
-        /// <summary>The path to a null string in a value that can be written, or else null.</summary>
-        internal static string NullText(object value)
-        {
-            if (value == null || value is IConvertible) return null;
-            if (value is IEnumerable && Fault(value.GetType()) != null) return null;
-            foreach (FieldInfo field in Fields(value.GetType()))
-            {
-                object part = field.GetValue(value);
-                string rest = part == null && field.FieldType == typeof(string) ? "" : NullText(part);
-                if (rest != null) return $".{Name(field)}{rest}";
-            }
-            return null;
-        }
+        static bool IsWhole(Type type) => IsNumber(type) && Type.GetTypeCode(type) <= TypeCode.UInt64;
 
         internal static string Write(object value) => Write(new StringBuilder(), value, 0).ToString();
 
@@ -96,7 +33,6 @@ namespace Murmuration.Games
         {
             if (depth++ > MaxDepth) throw new ArgumentException("a value contains itself, or nests too deeply");
             if (value == null) return json.Append("null");
-            if (value is Written) return json.Append(((Written)value).Text);
             if (value is bool) return json.Append((bool)value ? "true" : "false");
             if (value is string)
             {
@@ -106,41 +42,67 @@ namespace Murmuration.Games
                     else json.Append(it);
                 return json.Append('"');
             }
-            if (IsWhole(value.GetType())) return json.Append(Convert.ToInt64(value).ToString(Plain));
+            if (value is double || value is float)
+            {
+                double number = Convert.ToDouble(value);
+                if (double.IsNaN(number) || double.IsInfinity(number)) throw new ArgumentException($"JSON has no {number}");
+                return json.Append(number.ToString("G17", Plain));
+            }
+            if (IsNumber(value.GetType())) return json.Append(Convert.ToDecimal(value).ToString(Plain));
+            if (value is IConvertible) throw new ArgumentException($"JSON has no {value.GetType().Name}");
             int count = 0;
-            // What is loaded by its fields is saved by them, even if it can be enumerated.
-            if (value is IEnumerable && !(value is Game) && Fault(value.GetType()) != null)
+            var map = value as IDictionary;
+            if (map == null && value is IEnumerable)
             {
                 json.Append('[');
-                foreach (object item in (value as ITable)?.Cells ?? (IEnumerable)value) Write(count++ > 0 ? json.Append(',') : json, item, depth);
+                foreach (object item in (IEnumerable)value) Write(count++ > 0 ? json.Append(',') : json, item, depth);
                 return json.Append(']');
             }
-            if (value is IConvertible) RequireValue(value.GetType(), "a value");
+            Action<string, object> member = (name, it) => Write(Write(count++ > 0 ? json.Append(',') : json, name, 0).Append(':'), it, depth);
             json.Append('{');
-            foreach (FieldInfo field in Fields(value.GetType()))
-                Write(Write(count++ > 0 ? json.Append(',') : json, Name(field), 0).Append(':'), field.GetValue(value), depth);
+            if (map != null) foreach (DictionaryEntry it in map) member(Convert.ToString(it.Key, Plain), it.Value);
+            else foreach (FieldInfo field in Fields(value.GetType())) member(Name(field), field.GetValue(value));
             return json.Append('}');
         }
 
         /// <summary>Compilers name the field of a property "&lt;Name&gt;", and then as they like.</summary>
-        /// <remarks>Fields may share a name: those of a class and its base, and the explicit properties of a generic interface.</remarks>
-        internal static string Name(FieldInfo field) => field.Name[0] == '<' ? field.Name.Substring(1, field.Name.IndexOf('>') - 1) : field.Name;
+        static string Name(FieldInfo field) => field.Name[0] == '<' ? field.Name.Substring(1, field.Name.IndexOf('>') - 1) : field.Name;
 
-        /// <summary>What <see cref="Read(string)"/> gave, as a value of a type. It throws if that does not fit.</summary>
-        internal static object As(Type type, object read, bool allowsNullText = true)
+        /// <summary>What <see cref="Read(string)"/> gave, as a new value of a type. It throws if that does not fit.</summary>
+        internal static object As(Type type, object read)
         {
-            Type inner = Nullable.GetUnderlyingType(type);
-            if (read == null && (inner != null || (allowsNullText && type == typeof(string)))) return null;
-            type = inner ?? type;
-            if (read?.GetType() == type) return read;
+            if (read == null && (!type.IsValueType || Nullable.GetUnderlyingType(type) != null)) return null;
+            type = Nullable.GetUnderlyingType(type) ?? type;
+            if (type == typeof(object) || (read is IConvertible && read.GetType() == type)) return read;
             if (read is long && type.IsEnum) return Enum.ToObject(type, As(Enum.GetUnderlyingType(type), read));
-            if (read is long && IsWhole(type)) return Convert.ChangeType(read, type, Plain);
-            var members = read as Members;
-            if (members == null || !IsStruct(type)) throw new FormatException($"expected a {type.Name}");
-            object value = Activator.CreateInstance(type);
-            object[] values = members.Of(Fields(type));
-            int at = 0;
-            foreach (FieldInfo field in Fields(type)) field.SetValue(value, As(field.FieldType, values[at++], allowsNullText));
+            if (IsNumber(type) && (read is long || (read is double && !IsWhole(type))))
+                try { return Convert.ChangeType(read, type, Plain); }
+                catch (OverflowException) { }
+            var items = read as List<object>;
+            var members = read as Dictionary<string, object>;
+            Type kind = type.IsGenericType ? type.GetGenericTypeDefinition() : null;
+            Type[] parts = type.GetGenericArguments();
+            if (items != null && (type.IsArray || kind == typeof(List<>)))
+            {
+                Array array = Array.CreateInstance(type.GetElementType() ?? parts[0], items.Count);
+                for (int at = 0; at < items.Count; at++) array.SetValue(As(array.GetType().GetElementType(), items[at]), at);
+                return type.IsArray ? array : Activator.CreateInstance(type, array);
+            }
+            if (members != null && kind == typeof(Dictionary<,>))
+            {
+                var map = (IDictionary)Activator.CreateInstance(type);
+                foreach (var it in members) map[Convert.ChangeType(it.Key, parts[0], Plain)] = As(parts[1], it.Value);
+                return map;
+            }
+            if (members == null || Type.GetTypeCode(type) != TypeCode.Object || typeof(IEnumerable).IsAssignableFrom(type))
+                throw new FormatException($"expected a {type.Name}, and the value is {Write(read)}");
+            object value = Activator.CreateInstance(type, true);
+            foreach (FieldInfo field in Fields(type))
+            {
+                string name = Name(field);
+                string found = members.ContainsKey(name) ? name : members.Keys.FirstOrDefault(it => name.Equals(it, StringComparison.OrdinalIgnoreCase));
+                if (found != null) field.SetValue(value, As(field.FieldType, members[found]));
+            }
             return value;
         }
 
@@ -171,9 +133,8 @@ namespace Murmuration.Games
             }
             if (first == '{')
             {
-                var members = new Members();
-                while (Peek(json, ref at) != '}') members.InOrder.Add(new KeyValuePair<string, object>((string)Read(json, ref at), Read(json, ref at)));
-                foreach (var member in members.InOrder) members[member.Key] = member.Value;
+                var members = new Dictionary<string, object>();
+                while (Peek(json, ref at) != '}') members[(string)Read(json, ref at)] = Read(json, ref at);
                 at++;
                 return members;
             }

@@ -29,7 +29,7 @@ namespace Murmuration.Games
 
         internal object this[string name] => fields.ContainsKey(name) ? fields[name] : null;
 
-        /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, patched, unsaved, loaded, waiting and ready.</summary>
+        /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, changed, failed, logged, patched, unsaved, loaded, waiting and ready.</summary>
         public string Type => (string)this["type"];
         /// <summary>The move, what a rule told, the new version, or why the game waits: strings, longs, lists and dictionaries.</summary>
         public object Value => this["value"];
@@ -41,33 +41,35 @@ namespace Murmuration.Games
         public string Account => (string)this["account"];
         /// <summary>The position of the move, or of the state that was loaded.</summary>
         public long? Position => (long?)this["position"];
-        /// <summary>Why the game waits: joining, holding, gap, desync or recovery.</summary>
+        /// <summary>Why the game waits: joining, holding, gap, desync, recovery or rules.</summary>
         public string Cause => (string)this["cause"];
+        /// <summary>What has changed: each a field, or a table and a row. After "loaded" or "patched", anything may have.</summary>
+        public string[][] Entries => new View(this["entries"]).As<string[][]>() ?? new string[0][];
+        /// <summary>Names one of the world's news. A session that opens after it gives all that follows.</summary>
+        public string Cursor => (string)this["cursor"];
     }
 
-    /// <summary>One player's copy of a game. Call <see cref="Update"/> every frame, and use it from that thread alone.</summary>
-    public sealed class Session<T> : IDisposable where T : Game
+    /// <summary>One player's copy of the world's game. Call <see cref="Update"/> every frame, and use it from that thread alone.</summary>
+    public sealed class Session : IDisposable
     {
-        readonly Shell shell = new Shell(typeof(T));
         readonly Dictionary<long, TaskCompletionSource<Outcome>> open = new Dictionary<long, TaskCompletionSource<Outcome>>();
-        List<News> unreturned;
         bool isDisposed;
 
         /// <summary>The game on a peer. It goes on from its last snapshot, and sends what is left in its outbox.</summary>
-        public Session(Peer peer)
+        /// <param name="peer">A peer of a world that has a module of rules.</param>
+        /// <param name="topic">The one to play in, if the game has any.</param>
+        /// <param name="after">The <see cref="News.Cursor"/> of an earlier session's news. This one then gives exactly the news that followed.</param>
+        public Session(Peer peer, string topic = null, string after = null)
         {
             Peer = peer;
-            var answer = (List<object>)Ask("open", shell.Versions);
+            var answer = (List<object>)Ask(peer.handle, "open", new { topic, after });
             Account = (string)answer[0];
             Unsettled = (long)answer[1];
         }
 
-        /// <summary>Raised by <see cref="Update"/> when a rule has thrown anything but <see cref="IllegalException"/>. The rule was undone.</summary>
-        public event Action<Exception> RuleFailed;
-
         /// <summary>Its peer.</summary>
         public Peer Peer { get; }
-        /// <summary>This player's <see cref="Context.Account"/>.</summary>
+        /// <summary>This player's <c>ctx.account</c>.</summary>
         public string Account { get; }
         /// <summary>The last position that the state includes.</summary>
         public long Position { get; private set; }
@@ -77,65 +79,40 @@ namespace Murmuration.Games
         public bool IsReady { get; private set; }
         /// <summary>How many moves are in the outbox.</summary>
         public long Unsettled { get; private set; }
+        /// <summary>The version of the rules in force, or 0 until the state has loaded.</summary>
+        public long Version { get; private set; }
+        /// <summary>The hash of the final state, which is the same at every peer at this <see cref="Position"/>.</summary>
+        public string Hash => (string)Call("hash");
 
-        /// <summary>The final state, or null while the world plays by an older version. Ask each time, since a snapshot replaces the object.</summary>
-        public T State => StateOfAnyVersion as T;
+        /// <summary>The final state.</summary>
+        public View State => new View(this, false);
         /// <summary>The same with the moves that are on their way, to draw.</summary>
-        public T Predicted => PredictedOfAnyVersion as T;
-        /// <summary>The final state, in the class of the world's present version.</summary>
-        public Game StateOfAnyVersion => shell.States[0];
-        /// <summary>The predicted state, in the class of the world's present version.</summary>
-        public Game PredictedOfAnyVersion => shell.States[(bool)Ask("call", "predict") ? 1 : 0];
+        public View Predicted => new View(this, true);
 
         /// <summary>Predicts other players' moves too, from when they arrive.</summary>
-        public void ShowTentative(bool isWanted = true) => Ask("call", new { show_tentative = isWanted });
+        public void ShowTentative(bool isWanted = true) => Call(new { show_tentative = isWanted });
 
         /// <summary>Puts a move in the outbox. It has exactly one turn, after the player's earlier moves.</summary>
         /// <returns>The task completes in <see cref="Update"/>, so never block the frame loop on it.</returns>
         public Task<Outcome> Play(string move, params object[] arguments)
         {
-            object[] play = RuleBook.Call(move, arguments);
-            string json = Json.Write(play);
-            if (shell.Books.Values.All(it => it.Bind(Json.Read(json), true) == null)) throw new ArgumentException($"no [Move] of this game fits {json}");
-            return Post(new { play });
+            try { return Post(new { play = Move(move, arguments) }); }
+            catch (MurmurationException error) when (error.Message.StartsWith("no move", StringComparison.Ordinal)) { throw new ArgumentException(error.Message); }
         }
 
         /// <summary>Commits this player to a secret value in the open showdown of that name.</summary>
-        /// <exception cref="ArgumentException">A string in the value is null. As in a move, no rule is given that.</exception>
-        public void Commit(string name, object value = null)
-        {
-            var written = new Json.Written(value);
-            string unset = Json.NullText(value);
-            if (unset != null) throw new ArgumentException($"value{unset} is null, and a player's strings may not be; use an empty one");
-            Ask("call", new { commit = new object[] { name, written } });
-        }
+        public void Commit(string name, object value = null) => Call(new { commit = new[] { name, value } });
 
-        /// <summary>Has the whole world play by this game's newest rules, given the path of the owner's key.</summary>
-        public Task<Outcome> Activate(string ownerKey) => Post(new { activate = ownerKey });
+        /// <summary>Has the whole world play by another module of rules, given the paths of the owner's key and of that.</summary>
+        /// <remarks>With <paramref name="rescue"/>, a game that is stuck gives up all events since it stuck.</remarks>
+        public Task<Outcome> Activate(string ownerKey, string module, bool rescue = false) => Post(new { activate = new { owner_key = ownerKey, module, rescue } });
 
-        /// <summary>Applies what has come, for a few milliseconds at most, and returns the news.</summary>
-        /// <exception cref="MurmurationException">The session has ended. <see cref="ErrorCode.OtherRules"/> means that the game needs an update.</exception>
-        /// <exception cref="InvalidOperationException">The program has changed a field of the state. That is undone, and the session goes on.</exception>
+        /// <summary>Brings the state up to date, and returns the news.</summary>
+        /// <exception cref="MurmurationException">The session has ended.</exception>
         public List<News> Update()
         {
-            // The news outlasts whatever is thrown here, for the next call.
-            List<News> all = unreturned = unreturned ?? Advance();
-            string meddled = shell.Meddled;
-            shell.Meddled = null;
-            if (meddled != null) throw new InvalidOperationException($"only a rule may change the state, so {meddled} has its value back; make a move instead");
-            while (shell.Mistakes.Count > 0)
-            {
-                Exception mistake = shell.Mistakes.Dequeue();
-                RuleFailed?.Invoke(mistake);
-            }
-            unreturned = null;
-            return all;
-        }
-
-        List<News> Advance()
-        {
             Dictionary<string, object> update;
-            try { update = (Dictionary<string, object>)Ask("call", "update"); }
+            try { update = (Dictionary<string, object>)Call("update"); }
             catch (MurmurationException error)
             {
                 foreach (var move in open.Values) move.TrySetException(error);
@@ -143,6 +120,7 @@ namespace Murmuration.Games
             }
             Position = (long)update["position"];
             TimeMs = (long)update["time_ms"];
+            Version = (long)update["version"];
             IsReady = (bool)update["is_ready"];
             Unsettled = (long)update["unsettled"];
             List<News> all = ((List<object>)update["news"]).ConvertAll(it => new News(it));
@@ -157,25 +135,40 @@ namespace Murmuration.Games
         /// <summary>Ends the session, and leaves its peer running. Unsettled moves stay in the outbox, and their tasks are cancelled.</summary>
         public void Dispose()
         {
-            if (!isDisposed && !Peer.handle.IsClosed)
-            {
-                if (unreturned != null) Ask("call", "keep_outcomes");
-                Ask("close", null);
-            }
+            if (!isDisposed && !Peer.handle.IsClosed) Ask(Peer.handle, "close", null);
             isDisposed = true;
             foreach (var move in open.Values) move.TrySetCanceled();
         }
 
-        object Ask(string verb, object request)
+        /// <summary>A call with one null argument has no array of them.</summary>
+        internal static object[] Move(string name, object[] arguments) => new object[] { name }.Concat(arguments ?? new object[1]).ToArray();
+
+        internal object Call(object request)
         {
             if (isDisposed) throw new ObjectDisposedException("Session");
-            return shell.Ask(Peer.handle, verb, request);
+            return Ask(Peer.handle, "call", request);
+        }
+
+        internal static unsafe object Ask(PeerHandle handle, string verb, object request)
+        {
+            string answer = null;
+            PeerHandle.Call call = peer =>
+            {
+                byte* text;
+                Code code;
+                fixed (byte* name = Interop.CString(verb), json = Interop.CString(Json.Write(request)))
+                    code = Native.murmuration_game((void*)peer, name, json, &text);
+                if (code == Code.Ok) answer = Interop.Text(text);
+                return code;
+            };
+            Interop.Check(handle?.Use(call) ?? call(IntPtr.Zero));
+            return Json.Read(answer);
         }
 
         Task<Outcome> Post(object request)
         {
             var outcome = new TaskCompletionSource<Outcome>(TaskCreationOptions.RunContinuationsAsynchronously);
-            open[(long)Ask("call", request)] = outcome;
+            open[(long)Call(request)] = outcome;
             Unsettled++;
             return outcome.Task;
         }
