@@ -128,7 +128,9 @@ def expect(w: World, what: str, holds: bool) -> None:
     w.write("asked", promise="P60", what=what, got=holds, want=True)
 
 
-async def visited_world(w: World, count: int, *flags: str, snapshot_every: int = 250) -> tuple[list[Peer], list[Visitor]]:
+async def visited_world(
+    w: World, count: int, *flags: str, snapshot_every: int = 250
+) -> tuple[list[Peer], list[Visitor]]:
     """Every member is a gateway. Two clients take the whole stream, and three a topic."""
     if not (w.binary.parent / "examples/visitor").exists():
         raise Misfire("the example `visitor` is missing; README.md says how to build it")

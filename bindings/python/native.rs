@@ -33,7 +33,8 @@ fn held_descriptors() -> Vec<i32> {
 
 #[pyfunction]
 fn build_game(py: Python<'_>, rules: PathBuf) -> PyResult<Vec<u8>> {
-    py.detach(|| murmuration_script::build(rules)).map_err(|it| PyValueError::new_err(it.to_string()))
+    py.detach(|| murmuration_script::build(rules))
+        .map_err(|it| PyValueError::new_err(it.to_string()))
 }
 
 #[pymethods]

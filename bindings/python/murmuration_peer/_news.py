@@ -66,13 +66,15 @@ def parse_news(fields: dict[str, Any]) -> News:
 class NewsQueue:
     """It drops the oldest news of a game that reads none, but no outcome that the game lacks."""
 
-    def __init__(self) -> None:
+    def __init__(self, after: str) -> None:
         self._recent: deque[News] = deque()
         self._older: OrderedDict[int | None, News] = OrderedDict()
         self._untaken: set[int] = set()
         self._last_batch: tuple[News, ...] = ()
         self.taken: list[int] = []
         """The moves whose outcomes the game has had, since this was last emptied."""
+        self.handled = after
+        """The cursor of the last news that the game has dealt with, or that was dropped."""
 
     def __len__(self) -> int:
         return len(self._older) + len(self._recent)
@@ -81,8 +83,11 @@ class NewsQueue:
         self._recent.append(news)
         if news.id is not None:
             self._untaken.add(news.id)
-        if len(self._recent) > _KEPT and (oldest := self._recent.popleft()).id in self._untaken:
-            self._older[oldest.id] = oldest
+        if len(self._recent) > _KEPT:
+            oldest = self._recent.popleft()
+            self.handled = oldest.cursor or self.handled
+            if oldest.id in self._untaken:
+                self._older[oldest.id] = oldest
 
     def pop(self) -> News:
         return self._older.popitem(last=False)[1] if self._older else self._recent.popleft()
@@ -95,8 +100,12 @@ class NewsQueue:
 
     def note_last_batch(self) -> None:
         for news in self._last_batch:
-            self.note_taken(news.id)
+            self.note_handled(news)
         self._last_batch = ()
+
+    def note_handled(self, news: News) -> None:
+        self.handled = news.cursor or self.handled
+        self.note_taken(news.id)
 
     def doubt_taken(self) -> None:
         self._last_batch, self.taken = (), []

@@ -97,8 +97,11 @@ class Session:
         """Whether the state has caught up with the world, and moves are being sent."""
         self.version = 0
         """The version of the rules in force, once the state has loaded."""
-        self._readers = [Reader(partial(self._ask, "call"), it) for it in (False, True)]
-        self._news = NewsQueue()
+        self._readers = [Reader(partial(ask, peer._calls, "call"), it) for it in (False, True)]
+        self._news = NewsQueue(after or "")
+        self._reads_all_news = after is not None
+        self._open_turns = 0
+        self._held: str | None = None
         self._open: dict[int, Move] = {}
         self._is_closed = False
         account, unsettled = self._ask("open", {"topic": topic, "after": after})
@@ -124,7 +127,7 @@ class Session:
 
     def hash(self) -> str:
         """The hash of the final state, which is the same at every peer at this `position`."""
-        return str(self._ask("call", "hash"))
+        return str(ask(self.peer._calls, "call", "hash"))
 
     def show_tentative(self, is_wanted: bool = True) -> None:
         """Predicts other players' moves too, from when they arrive."""
@@ -228,17 +231,27 @@ class Session:
             self._ask("call", {"heard": self._news.taken})
             self._news.taken.clear()
 
+    def _hold(self) -> None:
+        """A snapshot must not pass news that waits here, unless the game may never read it."""
+        is_waiting = self._open_turns or (self._reads_all_news and self._news)
+        held = self._news.handled if is_waiting else None
+        if held != self._held:
+            self._ask("call", {"hold": held})
+            self._held = held
+
     @contextmanager
     def _handling(self) -> Iterator[News]:
         """One piece of news, for one turn of the game's loop."""
         with self.lock:
+            self._open_turns += 1
             self._acknowledge()
             news = self._news.pop()
         try:
             yield news
         finally:
             with self.lock:
-                self._news.note_taken(news.id)
+                self._open_turns -= 1
+                self._news.note_handled(news)
 
     def _ask(self, verb: str, request: Any = None) -> Any:
         with self.lock:
@@ -275,6 +288,7 @@ class Session:
     @signals_held()
     def _advance(self) -> int:
         self._acknowledge()
+        self._hold()
         update = self._ask("call", "update")
         self.position, self.time_ms = update["position"], update["time_ms"]
         self.is_ready, self.unsettled = update["is_ready"], update["unsettled"]

@@ -19,7 +19,7 @@ def _name(key: object) -> object:
 
 
 class _List(list[Any]):
-    __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse  # type: ignore[assignment]
+    __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse
     append = clear = extend = insert = pop = remove = reverse = sort = _refuse
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -29,8 +29,8 @@ class _List(list[Any]):
 class _Object(dict[Any, Any]):
     """Its members are attributes too, unless a `dict` has a method of that name."""
 
-    __setitem__ = __delitem__ = __setattr__ = __ior__ = _refuse  # type: ignore[assignment]
-    clear = pop = popitem = setdefault = update = _refuse  # type: ignore[assignment]
+    __setitem__ = __delitem__ = __setattr__ = __ior__ = _refuse
+    clear = pop = popitem = setdefault = update = _refuse
 
     def __getitem__(self, key: object) -> Any:
         return super().__getitem__(_name(key))

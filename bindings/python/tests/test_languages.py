@@ -29,7 +29,7 @@ def test_four_languages_play_through_a_patch_and_get_one_hash(
     tmp_path: Path, bank: Path, bank2: Path
 ) -> None:
     built = Path(shutil.which(PROGRAM) or PROGRAM).parent
-    c = ["cc", PLAYERS / "player.c", "-I", CLONE / "crates/ffi/include", "-L", built]
+    c: list[Any] = ["cc", PLAYERS / "player.c", "-I", CLONE / "crates/ffi/include", "-L", built]
     subprocess.run([*c, "-lmurmuration_ffi", "-o", "player"], cwd=tmp_path, check=True)
     sources = [PLAYERS / "Player.cs", *CLONE.glob("bindings/csharp/Runtime/**/*.cs")]
     mcs = ["mcs", "-unsafe", "-nowarn:1691", "-out:Player.exe"]

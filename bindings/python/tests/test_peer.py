@@ -275,7 +275,9 @@ def test_a_peer_that_is_stopped_during_its_repair_stays_stopped(
     ann.stop()
 
 
-def test_a_session_that_closes_during_its_repair_leaves_its_peer_running(tmp_path: Path, bank: Path) -> None:
+def test_a_session_that_closes_during_its_repair_leaves_its_peer_running(
+    tmp_path: Path, bank: Path
+) -> None:
     ann, bob, _ = overruled(tmp_path, game=bank)
     wait_until(lambda: bob.status().state == "diverged")
     game = Session(bob)

@@ -60,7 +60,7 @@ def test_timers_showdowns_and_patches_run_in_a_script(bank: Path, bank2: Path) -
 @pytest.mark.parametrize(
     ("rules", "words"),
     [
-        ("class extends Game {\n  let }", "rules.js:3"),
+        ("class extends Game {\n  a b }", "rules.js:3"),
         ("class extends Game { static moves = { fly: [] } }", "fly"),
         ("class extends Game { start() {\nnull.name } }", "rules.js:3"),
     ],
@@ -86,7 +86,10 @@ def test_no_world_is_made_for_a_game_that_cannot_load(tmp_path: Path) -> None:
 def test_a_program_with_rules_in_python_is_told_how_to_upgrade() -> None:
     with pytest.raises(ImportError, match="Rewriting Python and C# rules"):
         exec("from murmuration_peer import Game")  # noqa: S102
-    assert "# Rewriting Python and C# rules" in (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
+    assert (
+        "# Rewriting Python and C# rules"
+        in (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
+    )
 
 
 def test_the_views_and_the_changed_entries_follow_any_moves(tmp_path: Path, bank: Path) -> None:
@@ -228,7 +231,9 @@ def test_an_outcome_waits_until_the_game_has_had_it(
     assert heard == [*range(20), -1, -1]
 
 
-def test_moves_are_predicted_and_a_guest_follows_a_patch(tmp_path: Path, bank: Path, bank2: Path) -> None:
+def test_moves_are_predicted_and_a_guest_follows_a_patch(
+    tmp_path: Path, bank: Path, bank2: Path
+) -> None:
     async def play() -> None:
         ann = Session(host(tmp_path / "ann", bank))
         bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE))

@@ -33,5 +33,6 @@ pub use owner::{certify, settings_change};
 pub use place::Place;
 pub use problem::Problem;
 pub use reader::Reader;
+pub use request::read_game;
 pub use roll::{RollReport, ShortfallReport};
 pub use stream::{Accepted, Fate, GapItem, Item, Payload};

@@ -6,9 +6,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Bytes, Cause, ErrorCode, HistoryId, ModuleSource, NewRoots, Options, PeerId, Phase, Topic,
-    WorldFile, WorldSettings, parse_voters,
+    Bytes, Cause, Coded, ErrorCode, HistoryId, ModuleSource, NewRoots, Options, PeerId, Phase,
+    Topic, WorldFile, WorldSettings, parse_voters,
 };
+use murmuration_game::{Module, run_script};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -128,7 +129,8 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn options(mut self) -> Result<Options, Problem> {
-        let game = self.host.as_mut().map(take_game).transpose()?.flatten();
+        let game = self.host.as_mut().map(|it| take_game(it, Some(&self.data_dir)));
+        let game = game.transpose()?.flatten();
         let options = match (self.world, self.ticket, self.host) {
             (Some(world), None, None) => {
                 Ok(Options::new(WorldFile::load(&world).map_err(Problem::of)?, self.data_dir))
@@ -173,7 +175,7 @@ impl Start {
 
 /// Writes a new world's file.
 pub(crate) fn create_world(path: &Path, mut settings: Map<String, Value>) -> Result<(), Problem> {
-    let (game, settings) = (take_game(&mut settings)?, world_settings(settings, None)?);
+    let (game, settings) = (take_game(&mut settings, None)?, world_settings(settings, None)?);
     let created = match game {
         Some(module) => WorldFile::create_for_game(path, &module, |world| settings.apply(world)),
         None => WorldFile::create(path, |world| settings.apply(world)),
@@ -182,11 +184,27 @@ pub(crate) fn create_world(path: &Path, mut settings: Map<String, Value>) -> Res
 }
 
 /// Reads the module that a world's settings name, if they name one.
-fn take_game(settings: &mut Map<String, Value>) -> Result<Option<Bytes>, Problem> {
+fn take_game(
+    settings: &mut Map<String, Value>,
+    data_dir: Option<&Path>,
+) -> Result<Option<Bytes>, Problem> {
     let path =
         serde_json::from_value::<Option<PathBuf>>(settings.remove("game").unwrap_or_default());
     let path = path.map_err(|_| bad_request("`game` is the path of a module's file"))?;
-    path.map(|it| ModuleSource::File(it).read().map_err(Problem::of)).transpose()
+    let module = path.map(|it| read_game(&it, data_dir)).transpose();
+    module.map_err(|(code, words)| Problem::new(code, words))
+}
+
+/// Reads the module for a new world, or for the world in `data_dir`. If that has yet to run, this also tries the
+/// rules' start, so that no world is founded in which nobody could play.
+pub fn read_game(path: &Path, data_dir: Option<&Path>) -> Result<Bytes, (ErrorCode, String)> {
+    let module = ModuleSource::from(path).read().map_err(|it| (it.code(), it.to_string()))?;
+    if data_dir.is_none_or(|it| !it.join("world-id").exists()) {
+        let unusable =
+            |why| (ErrorCode::InvalidFile, format!("cannot use {}: {why}", path.display()));
+        run_script(Module::load, &module, None, &[]).map_err(unusable)?;
+    }
+    Ok(module)
 }
 
 fn world_settings(

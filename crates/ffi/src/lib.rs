@@ -51,7 +51,8 @@ pub unsafe extern "C" fn murmuration_world_new_with(
     settings: *const WorldSettings,
 ) -> Code {
     guard(|| unsafe {
-        let (given, path) = (required(settings.cast_mut(), "settings")?.as_ref(), text(path, "path")?);
+        let (given, path) =
+            (required(settings.cast_mut(), "settings")?.as_ref(), text(path, "path")?);
         let (chosen, game) = (settings::world(given, None)?, settings::game(given, None)?);
         let adjust = |world: &mut World| chosen.apply(world);
         let created = match game {

@@ -106,11 +106,7 @@ impl Peer {
         block_on(self.session.end_peer(&self.node(), how))
     }
 
-    pub(crate) fn game(
-        &self,
-        verb: &str,
-        request: &str,
-    ) -> Result<String, GameError> {
+    pub(crate) fn game(&self, verb: &str, request: &str) -> Result<String, GameError> {
         self.session.call(&self.node, verb, request)
     }
 

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use murmuration::{BadPlace, Bookmark, Bytes, HistoryId, PeerId, Position, WorldFile, parse_voters};
+use murmuration::{
+    BadPlace, Bookmark, Bytes, HistoryId, PeerId, Position, WorldFile, parse_voters,
+};
 use murmuration_bridge::read_game;
 
 use crate::boundary::{Failure, optional_text, parse, text};
@@ -34,9 +36,14 @@ pub unsafe fn world(
 }
 
 /// The module that the settings name, if they name one.
-pub unsafe fn game(given: &WorldSettings, data_dir: Option<&str>) -> Result<Option<Bytes>, Failure> {
+pub unsafe fn game(
+    given: &WorldSettings,
+    data_dir: Option<&str>,
+) -> Result<Option<Bytes>, Failure> {
     let path = unsafe { optional_text(given.game, "game") }?;
-    path.map(|it| read_game(Path::new(it), data_dir.map(Path::new))).transpose().map_err(|(code, words)| Failure::new(code, words))
+    path.map(|it| read_game(Path::new(it), data_dir.map(Path::new)))
+        .transpose()
+        .map_err(|(code, words)| Failure::new(code, words))
 }
 
 pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> {
