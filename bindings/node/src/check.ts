@@ -1,10 +1,34 @@
-/** The check for determinism, for a game's own tests. */
+/** Building a game's rules, and playing them with no network, for its own tests. */
 
-import { createHash } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
+import { mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { dirname } from "node:path";
 
+import { loadNative } from "./native.js";
 import { openBridge } from "./peer.js";
-import { type Game, type GameClass, Shell } from "./rules.js";
-import type { Outcome } from "./session.js";
+import { plain } from "./rules.js";
+import type { News, Outcome } from "./session.js";
+import { Refused } from "./types.js";
+
+/**
+ * Builds the `.js` or `.ts` file whose default export extends `Game`, and returns the path of the module. By default
+ * that is beside the file. It blocks for a few seconds, since it also tries the module's `start`.
+ */
+export function buildGame(rules: string, out = rules.replace(/(\.\w+)?$/, ".wasm")): string {
+  const built = loadNative().buildGame(rules);
+  if (typeof built === "string") throw new Refused("bad_request", built);
+  // A module that does not start must not replace one that does.
+  const trial = `${out}.${randomUUID()}.tmp`;
+  try {
+    mkdirSync(dirname(out), { recursive: true });
+    writeFileSync(trial, built);
+    checkDeterminism(trial, new Script());
+    renameSync(trial, out);
+  } finally {
+    rmSync(trial, { force: true });
+  }
+  return out;
+}
 
 /** A made-up player's key and account. */
 export function player(name: string): string {
@@ -16,7 +40,7 @@ export class Script {
   readonly #steps: unknown[] = [];
 
   play(key: string, name: string, ...args: unknown[]): this {
-    return this.#then({ play: [key, [name, ...args]] });
+    return this.#then({ play: [key, plain([name, ...args])] });
   }
 
   join(key: string): this {
@@ -28,16 +52,16 @@ export class Script {
   }
 
   commit(key: string, showdown: string, value: unknown = null): this {
-    return this.#then({ commit: [key, showdown, value] });
+    return this.#then({ commit: [key, showdown, plain(value)] });
   }
 
   wait(ms: number): this {
     return this.#then({ wait: ms });
   }
 
-  /** The owner activates the next version. */
-  activate(): this {
-    return this.#then("activate");
+  /** The owner activates the module at that path. */
+  activate(module: string): this {
+    return this.#then({ activate: module });
   }
 
   toJSON(): unknown[] {
@@ -52,15 +76,18 @@ export class Script {
 
 /** How a script has ended. */
 export interface Checked<G> {
+  /** The last state, as plain data. */
   state: G;
   /** What became of each move. */
   outcomes: Outcome[];
-  /** A hash of every state on the way. Pin it, to notice when a version's rules change. */
+  /** All the news, with what the rules have told and logged. */
+  news: News[];
+  /** A hash of every state on the way. Pin it, to notice when the rules change. */
   digest: string;
 }
 
-/** Plays a script in the ways in which peers differ, and throws `Refused` if the states do. It blocks for up to a second. */
-export function checkDeterminism<G extends Game>(game: GameClass<G>, script: Script): Checked<G> {
-  const shell = new Shell(game);
-  return { ...openBridge().game("check", [shell.versions, script], shell.obey), state: shell.states[0] };
+/** Plays a script on the module at that path, just as every peer would. */
+export function checkDeterminism<G = any>(module: string, script: Script, { topic }: { topic?: string } = {}): Checked<G> {
+  if (typeof module !== "string") throw new TypeError("`checkDeterminism` takes the path of a module, as `buildGame` returns it");
+  return openBridge().game("script", { module, topic, steps: script });
 }
