@@ -1,6 +1,7 @@
 """A session's news, until the game has dealt with it."""
 
 from collections import OrderedDict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -19,6 +20,9 @@ class Outcome:
         return self.ok is True
 
 
+_TAKEN = Outcome(True)
+
+
 @dataclass(slots=True)
 class News:
     """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
@@ -31,6 +35,9 @@ class News:
         "joined",
         "left",
         "told",
+        "changed",
+        "failed",
+        "logged",
         "patched",
         "unsaved",
         "loaded",
@@ -44,18 +51,30 @@ class News:
     cause: str | None = None
     id: int | None = None
     event: str | None = None
+    entries: Sequence[Sequence[str]] = ()
+    """What has `changed`: each a field, or a table and a row."""
+    cursor: str | None = None
+    """Names one of the world's news. A session that opens `after` it gives all that follows."""
+
+
+def parse_news(fields: dict[str, Any]) -> News:
+    if outcome := fields.get("outcome"):
+        fields["outcome"] = _TAKEN if outcome["ok"] else Outcome(**outcome)
+    return News(**fields)
 
 
 class NewsQueue:
     """It drops the oldest news of a game that reads none, but no outcome that the game lacks."""
 
-    def __init__(self) -> None:
+    def __init__(self, after: str) -> None:
         self._recent: deque[News] = deque()
         self._older: OrderedDict[int | None, News] = OrderedDict()
         self._untaken: set[int] = set()
         self._last_batch: tuple[News, ...] = ()
         self.taken: list[int] = []
         """The moves whose outcomes the game has had, since this was last emptied."""
+        self.handled = after
+        """The cursor of the last news that the game has dealt with, or that was dropped."""
 
     def __len__(self) -> int:
         return len(self._older) + len(self._recent)
@@ -64,8 +83,11 @@ class NewsQueue:
         self._recent.append(news)
         if news.id is not None:
             self._untaken.add(news.id)
-        if len(self._recent) > _KEPT and (oldest := self._recent.popleft()).id in self._untaken:
-            self._older[oldest.id] = oldest
+        if len(self._recent) > _KEPT:
+            oldest = self._recent.popleft()
+            self.handled = oldest.cursor or self.handled
+            if oldest.id in self._untaken:
+                self._older[oldest.id] = oldest
 
     def pop(self) -> News:
         return self._older.popitem(last=False)[1] if self._older else self._recent.popleft()
@@ -78,8 +100,12 @@ class NewsQueue:
 
     def note_last_batch(self) -> None:
         for news in self._last_batch:
-            self.note_taken(news.id)
+            self.note_handled(news)
         self._last_batch = ()
+
+    def note_handled(self, news: News) -> None:
+        self.handled = news.cursor or self.handled
+        self.note_taken(news.id)
 
     def doubt_taken(self) -> None:
         self._last_batch, self.taken = (), []

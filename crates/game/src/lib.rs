@@ -40,6 +40,8 @@ mod replica;
 mod screen;
 mod script;
 pub mod shell;
+#[cfg(all(test, feature = "member"))]
+mod tests;
 mod turns;
 #[cfg(feature = "member")]
 mod typed;
