@@ -121,6 +121,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
 | [1283](1283-migrating-old-folders.md) | Migrating folders of log formats 3, 5 and 6 | Yes |
 | [1284](1284-a-week-among-friends.md) | Suspending a peer, and how many evenings need the owner | Yes |
+| [4700](4700-a-world-carries-its-rules.md) | How a world names its module of rules, and how that spreads | Yes |
 
 ## Transport, API and code
 
