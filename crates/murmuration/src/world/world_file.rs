@@ -161,7 +161,7 @@ impl WorldFile {
     }
 
     /// The file that it was loaded from or saved to, if any.
-    pub(crate) fn path(&self) -> Option<PathBuf> {
+    pub fn path(&self) -> Option<PathBuf> {
         if let Place::File(path) = &*lock(&self.home) { Some(path.clone()) } else { None }
     }
 
@@ -336,6 +336,12 @@ impl OwnerKey {
     /// Reads a key file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         read_key(path).map(Self)
+    }
+
+    /// The text of its file, for a request to a daemon.
+    #[doc(hidden)]
+    pub fn secret_text(&self) -> String {
+        hex::encode(self.0)
     }
 
     /// The key, ready to sign.
