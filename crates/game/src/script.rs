@@ -137,6 +137,11 @@ impl Replay {
         })
     }
 
+    /// The snapshot of the last item, if that had a position.
+    pub fn snapshot(&self) -> Option<Bytes> {
+        self.game.as_ref().map(Game::encode)
+    }
+
     /// The state as far as it has got.
     pub fn view(&mut self) -> View {
         let Some(game) = &self.game else { return View::default() };

@@ -1,75 +1,125 @@
 //! A game's session on a client.
 
+use std::sync::LazyLock;
+
+use bytes::Bytes;
 use murmuration_chain::topics::Sections;
 use murmuration_chain::types::{Manifest, Position, Post, Snapshot};
 use murmuration_client::Start;
 use murmuration_game::shell::ClientSession;
+use murmuration_game::{Module, ModuleId, Replay};
 
 use crate::town::{Town, identity, ore};
 
-/// The page plays through a position at which the world then seals a state that the page never had.
-fn drift(mut town: Town, page: usize, opening: &str) {
-    town.players[page].reads = false;
-    let client = &town.players[page].client;
-    let mut game = ClientSession::open(client, &identity(50), opening, None, [0; 32]).unwrap();
-    let mut update = |town: &mut Town| {
-        let client = &mut town.players[page].client;
-        let once = |_| game.call(client, town.now, r#""update""#, &mut |_| Ok(String::new()));
-        (0..10).map(once).collect::<Result<String, _>>().unwrap()
-    };
-    town.chatter(6.0, 10);
-    assert!(update(&mut town).contains(r#""is_ready":true"#));
-    let sections = Sections { topics: [(ore().unwrap(), "other".into())].into(), rest: "".into() };
-    let snapshot = Snapshot { position: Position(21), bytes: sections.join() };
-    for house in &mut town.houses {
-        house.peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
-        house.snapshot = Some(snapshot.clone());
+/// With no topics, and with one. A timer counts the seconds, and a move changes the count.
+static MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
+    ["", r#""ore""#].map(|topics| {
+        let file = tempfile::Builder::new().suffix(".js").tempfile().unwrap();
+        let rules = format!(
+            r#"import {{ Game }} from "murmuration-peer";
+            export default class extends Game {{
+              static topics = [{topics}]; static moves = {{ bid: [] }}; count = 0;
+              start(ctx) {{ this.count++; ctx.after(1000, "start"); }}
+              bid() {{ this.count = this.count * 3 % 1009; }}
+            }}"#
+        );
+        std::fs::write(&file, rules).unwrap();
+        murmuration_script::build(file.path()).unwrap().into()
+    })
+});
+
+/// A slow page, which makes one update a second, and a second client that only reads.
+struct Page {
+    town: Town,
+    game: ClientSession,
+    time_ms: u64,
+}
+
+impl Page {
+    fn open(has_topic: bool) -> Self {
+        let (mut town, module) = (Town::of(0), &MODULES[usize::from(has_topic)]);
+        town.world.set_module(ModuleId::of(module).0);
+        town.add_member();
+        town.houses[0].module = Some(module.clone());
+        town.run(15.0);
+        let start = Start::Snapshot(Position(0));
+        _ = if has_topic { town.join_for_ore(start) } else { town.join(town.config(start)) };
+        town.players[0].reads = false;
+        town.join_from_the_beginning();
+        let (client, opening) = (&town.players[0].client, if has_topic { r#"{"topic": "ore"}"# } else { "{}" });
+        let game = ClientSession::open(client, &identity(50), opening, None, [0; 32], Module::load).unwrap();
+        let mut page = Self { town, game, time_ms: 0 };
+        assert!((0..20).map(|_| page.second()).last().unwrap().contains(r#""is_ready":true"#));
+        page
     }
-    town.chatter(30.0, 10);
-    assert!(update(&mut town).contains(r#""cause":"desync""#), "the page is not told");
-}
 
-#[test]
-fn a_page_that_has_drifted_is_told_even_if_it_takes_its_snapshots_elsewhere() {
-    let mut town = Town::of(2);
-    let page = town.join(town.config(Start::Snapshot(Position(0))));
-    drift(town, page, "[1, 1]");
-}
-
-#[test]
-fn a_page_of_one_topic_that_has_drifted_is_told() {
-    let mut town = Town::of(2);
-    let page = town.join_for_ore(Start::Snapshot(Position(0)));
-    drift(town, page, r#"[1, 1, "ore", ["ore"]]"#);
-}
-
-#[test]
-fn a_page_of_one_topic_plays_on_while_it_compares_a_long_stretch() {
-    let mut town = Town::of(1);
-    town.join_for_ore(Start::Snapshot(Position(0)));
-    town.players[0].reads = false;
-    let (client, opening) = (&town.players[0].client, r#"[1, 1, "ore", ["ore"]]"#);
-    let mut game = ClientSession::open(client, &identity(50), opening, None, [0; 32]).unwrap();
-    // A slow page makes one update a second. This returns its time, until it is told of the desync.
-    let mut update = |town: &mut Town| {
+    /// Lets a second with a hundred moves pass.
+    fn second(&mut self) -> String {
+        let town = &mut self.town;
         for _ in 0..100 {
-            let post = Post { topic: ore(), payload: "a bid".into() };
+            let post = Post { topic: ore(), payload: r#"["bid"]"#.into() };
             town.houses[0].peer.publish(town.now, post, None, false).unwrap();
         }
         town.run(1.0);
-        let client = &mut town.players[0].client;
-        let news = game.call(client, town.now, r#""update""#, &mut |_| Ok(String::new())).unwrap();
+        let news = self.game.call(&mut town.players[0].client, town.now, r#""update""#).unwrap();
         let time = news.split(r#""time_ms":"#).nth(1).unwrap().split([',', '}']).next().unwrap();
-        (!news.contains(r#""cause":"desync""#)).then(|| time.parse::<u64>().unwrap())
-    };
-    let mut time = (0..20).map(|_| update(&mut town).unwrap()).max().unwrap();
-    let sections = Sections { topics: [(ore().unwrap(), "other".into())].into(), rest: "".into() };
-    let snapshot = Snapshot { position: Position(1800), bytes: sections.join() };
-    town.houses[0].peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
-    town.houses[0].snapshot = Some(snapshot);
-    for _ in 0..40 {
-        let Some(later) = update(&mut town) else { return };
-        assert!(later > std::mem::replace(&mut time, later), "the game stands still");
+        self.time_ms = time.parse().unwrap();
+        news
     }
-    panic!("the page is not told");
+
+    /// The snapshot that a member has there.
+    fn snapshot(&self, position: u64) -> Bytes {
+        let module = self.town.houses[0].module.clone();
+        let mut replay = Replay::new(Module::load, &self.town.world, None, Box::new(move |_| module.clone()));
+        let items = self.town.players[1].items.iter().map(|it| &it.1);
+        for item in items.take_while(|it| it.place.position.0 <= position) {
+            replay.apply(item).unwrap();
+            if item.place.position.0 == position {
+                break;
+            }
+        }
+        replay.snapshot().unwrap()
+    }
+
+    /// Seals a snapshot that the page has played past. Returns whether it is told of a desync. Until then it must play on.
+    fn seal(&mut self, position: u64, bytes: Bytes) -> bool {
+        let snapshot = Snapshot { position: Position(position), bytes };
+        self.town.houses[0].peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+        self.town.houses[0].snapshot = Some(snapshot);
+        (0..40).any(|_| {
+            let (before, is_told) = (self.time_ms, self.second().contains(r#""cause":"desync""#));
+            assert!(is_told || self.time_ms > before, "the game stands still");
+            is_told
+        })
+    }
+
+    /// It computes its state again, still differs, and keeps what it had.
+    fn assert_is_stuck(&mut self) {
+        let read = |it: &mut Self| it.game.call(&mut it.town.players[0].client, it.town.now, r#""hash""#).unwrap();
+        let (before, news) = (read(self), String::from_iter((0..60).map(|_| self.second())));
+        assert!(news.contains("still differs") && !news.contains(r#""type":"move""#), "{news:.2000}");
+        assert_eq!(read(self), before);
+    }
+}
+
+#[test]
+fn a_page_that_agrees_plays_on_and_one_that_differs_is_told_and_keeps_its_state() {
+    for (has_topic, position) in [(false, 1500), (true, 1777)] {
+        let mut page = Page::open(has_topic);
+        assert!(!page.seal(position, page.snapshot(position)));
+        let mut forged = page.snapshot(position + 3500).to_vec();
+        *forged.last_mut().unwrap() ^= 1;
+        assert!(page.seal(position + 3500, forged.into()));
+        page.assert_is_stuck();
+    }
+}
+
+#[test]
+fn a_page_is_told_of_a_sealed_snapshot_that_no_game_would_take_there() {
+    for has_topic in [false, true] {
+        let sections = Sections { topics: [(ore().unwrap(), "other".into())].into(), rest: "".into() };
+        let mut page = Page::open(has_topic);
+        assert!(page.seal(1821, sections.join()));
+        page.assert_is_stuck();
+    }
 }

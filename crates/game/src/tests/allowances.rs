@@ -26,6 +26,10 @@ static BUSY: LazyLock<Bytes> = LazyLock::new(|| {
 const STEPS_PER_S: u64 = 700_000_000;
 const BURST: u64 = 1_510_000_000;
 
+fn cheater(number: u32) -> PeerId {
+    PeerId(blake3::hash(&number.to_le_bytes()).into())
+}
+
 fn turn(number: u64, json: &str) -> Bytes {
     wrap(Turn { number, follows: 0, unsettled: number }, &Body::Move(json.to_owned().into()))
 }
@@ -38,7 +42,7 @@ fn cheaters_with_any_number_of_keys_take_bounded_steps_and_hold_up_no_cheap_move
         let (honest, rounds, before) = (PeerId([1; 32]), 30, crate::library::STEPS_RUN.get());
         for round in 1..=rounds {
             for _ in 0..50 {
-                let cheater = crate::player(&rng.u32(..keys).to_string());
+                let cheater = cheater(rng.u32(..keys));
                 let bomb = rng
                     .choice([r#"["work",-1]"#, r#"["later",1,-1]"#, r#"["fork"]"#, "[[["])
                     .unwrap();
@@ -68,7 +72,7 @@ fn a_cheater_cannot_spend_another_accounts_credit() {
     let (honest, heavy) = (PeerId([1; 32]), r#"["work",100000]"#);
     it.apply(honest, 0, turn(1, r#"["work",0]"#));
     (0..200)
-        .for_each(|key| it.apply(crate::player(&key.to_string()), 60_000, r#"["work",-1]"#.into()));
+        .for_each(|key| it.apply(cheater(key), 60_000, r#"["work",-1]"#.into()));
     it.apply(PeerId([2; 32]), 60_000, turn(1, heavy));
     it.apply(honest, 60_000, turn(2, heavy));
     assert_eq!((it.read(&["done"]), it.deferred), (2.into(), vec![(PeerId([2; 32]), 1)]));

@@ -100,8 +100,7 @@ fn a_ban_that_is_lifted_leaves_a_key_the_account_that_it_is_certified_for() {
 }
 
 #[test]
-#[should_panic(expected = "it has paid as its old account")]
-fn known_issue_a_key_that_is_let_in_again_shows_its_old_account_with_its_new_certificate() {
+fn a_key_that_is_let_in_again_cannot_show_its_old_account_with_its_new_certificate() {
     let world = certified();
     let (mut ann, bob, [old, new]) = after_a_ban(&world, None);
     let forged =

@@ -2,6 +2,8 @@
 
 mod accounts;
 mod checks;
+mod desyncs;
+mod exports;
 mod faults;
 mod patches;
 mod play;
