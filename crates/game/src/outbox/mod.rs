@@ -6,16 +6,18 @@
 #[cfg(feature = "member")]
 mod file;
 mod format;
+mod page;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use murmuration_chain::types::Position;
 
 use self::format::Entry;
 use crate::envelope::{Body, Turn, wrap};
-use crate::turns::{Fate, LAP, Turns, WINDOW, lap_past};
+use crate::turns::{Fate, LAP, Turns, lap_past};
 use crate::{GameError, MoveId, News, Outcome};
 
 pub(crate) const MAX_WAITING: usize = 65_536;
@@ -64,8 +66,11 @@ pub(crate) struct Outbox {
     gone: VecDeque<u64>,
     /// Its world's name, or as much of that as is known.
     world: String,
-    /// With none, its owner [takes](Self::take_changed) the bytes.
     shelf: Option<Box<dyn Shelf>>,
+    /// A [page] has these in place of a shelf: the records that it has yet to take.
+    records: Option<Vec<(Option<MoveId>, Vec<u8>)>>,
+    /// The moves whose records a page has yet to store.
+    pub unstored: BTreeSet<MoveId>,
     /// Entries that the shelf lacks.
     unwritten: Vec<u8>,
     has_changed: bool,
@@ -90,10 +95,16 @@ impl Outbox {
         Ok(MoveId(self.next_id))
     }
 
-    /// Takes back the last move, unless it may have been sent.
-    pub fn retract(&mut self) -> bool {
-        self.has_changed = true;
-        self.moves.pop_back_if(|it| it.past == Past::Unsent).is_some()
+    /// An ID that no move has, for something else that is settled as one.
+    #[cfg(feature = "member")]
+    pub fn spare_id(&mut self) -> MoveId {
+        self.next_id += 1;
+        MoveId(self.next_id)
+    }
+
+    /// No move before this one is waiting.
+    pub fn first_waiting(&self) -> MoveId {
+        self.moves.front().map_or(MoveId(self.next_id + 1), |it| it.id)
     }
 
     /// Keeps a commitment, and drops those whose time has passed by `now_ms`.
@@ -127,12 +138,13 @@ impl Outbox {
     ///
     /// Only consecutive numbers go together. Another outbox's turn between two numbers would let the second
     /// overtake the first.
-    pub fn envelopes_from(&mut self, from: u64) -> Vec<(u64, Bytes)> {
+    pub fn envelopes_from(&mut self, from: u64, window: usize) -> Vec<(u64, Bytes)> {
         let Some(unsettled) = self.moves.front().map(|it| it.number) else { return Vec::new() };
         let mut envelopes = Vec::new();
-        for index in from.saturating_sub(unsettled)..WINDOW as u64 {
+        for index in from.saturating_sub(unsettled)..window as u64 {
             let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
-            let Some(it) = self.moves.get_mut(index as usize).filter(is_next) else { break };
+            let next = self.moves.get_mut(index as usize).filter(is_next);
+            let Some(it) = next.filter(|it| !self.unstored.contains(&it.id)) else { break };
             it.mark_sent();
             let (number, follows) = (it.number, if index == 0 { 0 } else { it.number - 1 });
             envelopes.push((number, wrap(Turn { number, follows, unsettled }, &it.body)));
@@ -145,7 +157,7 @@ impl Outbox {
     }
 
     /// Reports the moves that have had their turn, and gives a later lap to those that were overtaken.
-    pub fn settle(&mut self, turns: &Turns, news: &mut VecDeque<News>) {
+    pub fn settle(&mut self, turns: &Turns, position: Position, news: &mut Vec<News>) {
         let (last, before) = (turns.last(), self.judged_at.replace(turns.last()));
         if before == Some(last) {
             return;
@@ -159,7 +171,12 @@ impl Outbox {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
         for (&id, (it, outcome)) in self.unheard.range(MoveId(self.reported + 1)..) {
-            news.push_back(News::Settled { id, json: it.body.json(), outcome: outcome.clone() });
+            news.push(News::Settled {
+                id,
+                json: it.body.json(),
+                outcome: outcome.clone(),
+                position,
+            });
             self.reported = id.0;
         }
     }
@@ -183,11 +200,6 @@ impl Outbox {
         }
     }
 
-    /// Its bytes, if they have changed since the last call.
-    pub fn take_changed(&mut self) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.has_changed).then(|| self.encode())
-    }
-
     /// Makes a change that may be written later.
     fn note(&mut self, entry: Entry) {
         if self.shelf.is_some() {
@@ -208,6 +220,10 @@ impl Outbox {
 
     /// Makes a change only once it is on the disk.
     fn write(&mut self, entry: Entry) -> Result<(), GameError> {
+        if self.records.is_some() {
+            self.write_in_page(entry);
+            return Ok(());
+        }
         self.write_notes();
         let mut bytes = Vec::new();
         entry.write(&mut bytes);
