@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub world: World,
     /// The last version of the ledger that this peer knows.
     pub newest: LedgerVersion,
+    /// It claims to know none after this one.
+    pub claimed: Option<LedgerVersion>,
     pub identity: Identity,
     /// The vote secret of a peer that its world does not name as a voter.
     pub spare_vote_secret: Option<crate::types::VoteSecret>,
@@ -60,6 +62,7 @@ impl Context {
             progress: Progress { started: now, last: now, advanced: None },
             tickets: 0,
             newest: LedgerVersion::NEWEST,
+            claimed: None,
             world,
             identity,
             spare_vote_secret: None,

@@ -120,15 +120,15 @@ impl Game {
         only: Option<&Topic>,
     ) -> Result<Result<Self, String>, Halt> {
         let manifest = stage.library.judge(module)?.map(|it| it.module().manifest().clone());
-        let blank = manifest.and_then(|manifest| {
+        let first = manifest.and_then(|manifest| {
             let topics = topics_of(&manifest)?
                 .into_iter()
                 .filter(|it| only.is_none() || it.as_ref() == only);
-            Ok(Vec::from_iter(topics.map(|it| Replica::new(it, module, &manifest))))
-        });
-        let first = blank.and_then(|blank| match native {
-            Some(snapshot) => inherit::read(snapshot, blank),
-            None => Ok((Clock::default(), blank.into_iter().map(|it| (it, None)).collect())),
+            let blank = topics.map(|it| Replica::new(it, module, &manifest));
+            match native {
+                Some(snapshot) => inherit::read(snapshot, blank.collect(), &manifest),
+                None => Ok((Clock::default(), blank.map(|it| (it, None)).collect())),
+            }
         });
         let (clock, first) = match first {
             Ok(first) => first,

@@ -1,14 +1,17 @@
 //! Reads a snapshot that native rules left, so that their game goes on under a module.
 
+mod plain;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use murmuration_chain::topics::Sections;
 use murmuration_chain::types::{PeerId, Position};
 use murmuration_client::showdown::Tally;
-use murmuration_module::State;
+use murmuration_module::Manifest;
 use serde::Deserialize;
 
+use self::plain::{Plain, plain};
 use crate::game::{Clock, sections_of};
 use crate::record::{Player, Standing, Timer, TimerId};
 use crate::replica::Replica;
@@ -17,6 +20,10 @@ use crate::turns::{Outcomes, Runs, Turns};
 const PREFIX: &[u8] = b"murmuration game 1\n";
 /// Stands in for the version in a snapshot of the second edition.
 const SECOND_EDITION: u32 = u32::MAX;
+
+const UNREADABLE: &str = "the world's snapshot is not one of a game's session";
+const LACKS_BIDS: &str = "the stored game's snapshot lacks the bids of a showdown that was open. Run the earlier program, \
+    wait for a minute and make one move in its session, so that it takes a snapshot that has them, and stop it";
 
 /// What both editions have.
 #[derive(Deserialize)]
@@ -61,30 +68,38 @@ pub(crate) fn clock_of(snapshot: &Bytes) -> Option<Clock> {
 }
 
 /// Fills a `blank` replica of each topic.
-pub(crate) fn read(snapshot: &Bytes, blank: Vec<Replica>) -> Result<(Clock, Vec<Heir>), String> {
-    let unreadable = || "the world's snapshot is not one of a game's session".to_owned();
+pub(crate) fn read(
+    snapshot: &Bytes,
+    blank: Vec<Replica>,
+    manifest: &Manifest,
+) -> Result<(Clock, Vec<Heir>), String> {
     let sections = sections_of(snapshot);
     if !sections.iter().map(|it| &it.0).eq(blank.iter().map(|it| &it.topic)) {
         return Err("the module must list the same topics as the stored game".into());
     }
     let heirs = sections.into_iter().zip(blank).map(|((topic, section), replica)| match topic {
-        None => fill(replica, &section),
+        None => fill(replica, &section, manifest),
         Some(_) => {
             let (_, rest) =
                 postcard::take_from_bytes::<(Position, BTreeMap<TimerId, Position>)>(&section)
-                    .ok()?;
-            fill(replica, rest)
+                    .or(Err(UNREADABLE))?;
+            fill(replica, rest, manifest)
         }
     });
-    clock_of(snapshot).zip(heirs.collect()).ok_or_else(unreadable)
+    Ok((clock_of(snapshot).ok_or(UNREADABLE)?, heirs.collect::<Result<_, _>>()?))
 }
 
-fn fill(mut replica: Replica, bytes: &[u8]) -> Option<Heir> {
-    let (old, more, state) = decode(bytes)?;
+fn fill(mut replica: Replica, bytes: &[u8], manifest: &Manifest) -> Result<Heir, String> {
+    let (old, more, state) = decode(bytes).ok_or(UNREADABLE)?;
+    if old.timers.iter().any(|(id, it)| it.1.is_some() && !more.bids.contains_key(id)) {
+        return Err(LACKS_BIDS.into());
+    }
+    let Plain { state, bytes, timers } =
+        plain(state, old.timers.values().map(|it| it.0.clone()).collect(), manifest)?;
     let Replica { head, record, .. } = &mut replica;
     (head.version, head.position) = (more.version, old.position);
     (head.time_ms, head.timers_set) = (old.time_ms, old.timers_set);
-    for (id, (json, showdown)) in old.timers {
+    for ((id, (_, showdown)), json) in old.timers.into_iter().zip(timers) {
         record.put_timer(
             id,
             &Timer { json, sponsor: None, delays: 0, ends_showdown: showdown.is_some() },
@@ -108,8 +123,5 @@ fn fill(mut replica: Replica, bytes: &[u8]) -> Option<Heir> {
             accounts.get(&it).cloned().unwrap_or_else(|| it.to_string())
         });
     }
-    match str::from_utf8(state).ok().and_then(|it| State::from_json(it).ok()) {
-        Some(state) => Some((Replica { state, ..replica }, None)),
-        None => Some((replica, Some(Bytes::copy_from_slice(state)))),
-    }
+    Ok((Replica { state, ..replica }, bytes))
 }

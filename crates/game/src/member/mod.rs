@@ -62,7 +62,8 @@ impl Shared {
         if has_played.is_none() {
             let folder = &node.options().data_dir;
             let was_marked = folder.join(HAS_GAME).exists();
-            let mut outbox = Outbox::open(folder, node.id(), self.topic.as_ref())?;
+            let mut outbox =
+                Outbox::open(folder, node.id(), self.topic.as_ref(), self.work.clone().into())?;
             outbox.enter(&node.world_name(), folder)?;
             (*lock(&self.desk.player.outbox), *has_played) = (outbox, Some(was_marked));
         }

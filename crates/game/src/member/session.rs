@@ -136,9 +136,17 @@ impl JsonSession {
 
     /// Puts a move in the outbox. It will have exactly one turn, after this player's earlier moves, and
     /// [`News::Settled`] then says whether the rules took it.
+    ///
+    /// The move is in a file when this returns, so it outlasts the program. It outlasts a power cut once it is synced,
+    /// which takes the disk at most two syncs, and it is not sent before then. [`flush`](Self::flush) waits for that.
     pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
         self.shared.open_outbox()?;
         self.screen.play(json).inspect(|_| self.shared.work.notify())
+    }
+
+    /// Waits until every move so far is synced, so that not even a power cut loses it.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        lock(&self.shared.desk.player.outbox).flush()
     }
 
     /// Commits this player to a secret `value` in the open showdown of that name.
@@ -273,7 +281,11 @@ impl JsonSession {
         if !std::thread::panicking() {
             self.screen.acknowledge_outcomes();
         }
-        std::mem::take(&mut *lock(&self.shared.desk.player.outbox)).write_notes();
+        let mut outbox = std::mem::take(&mut *lock(&self.shared.desk.player.outbox));
+        outbox.write_notes();
+        outbox
+            .flush()
+            .unwrap_or_else(|error| tracing::warn!(%error, "a power cut may lose the last moves"));
     }
 }
 

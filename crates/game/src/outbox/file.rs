@@ -1,17 +1,20 @@
 //! An outbox in a file of the peer's folder.
 //!
-//! A move is synced before `push` returns, so neither a crash nor a power cut loses it. Notes of outcomes are synced
-//! with the next move. To lose one only has the outcome reported again.
+//! A move is in the file when `push` returns, so no crash of the program loses it. Its sync starts at once, or after the
+//! one under way, and it is not sent before that has ended. Notes of outcomes are synced with the next move. To lose one
+//! only has the outcome reported again.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::task::Waker;
 
 use murmuration::forks::Held;
 use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
 
+use super::syncer::Syncer;
 use super::{Outbox, Past, Shelf};
-use crate::GameError;
+use crate::{GameError, MoveId};
 
 /// The file is written anew once it is this much more than twice what it was then.
 const SLACK_BYTES: usize = 1 << 20;
@@ -20,6 +23,7 @@ struct OutboxFile {
     path: PathBuf,
     /// There is none after a failed write, which may have left half an entry.
     appender: Option<Appender>,
+    syncer: Syncer<File>,
     _lock: (Held, File),
 }
 
@@ -41,7 +45,13 @@ fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
 }
 
 impl Outbox {
-    pub fn open(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Result<Self, GameError> {
+    /// `waker` is woken when more moves may be sent.
+    pub fn open(
+        folder: &Path,
+        player: PeerId,
+        topic: Option<&Topic>,
+        waker: Waker,
+    ) -> Result<Self, GameError> {
         let path = path_of(folder, player, topic);
         let lock = File::create(path_of(folder, player, None).with_extension("lock"))
             .map_err(failed(&path))?;
@@ -49,7 +59,11 @@ impl Outbox {
             TryLockError::WouldBlock => GameError::InUse,
             TryLockError::Error(error) => failed(&path)(error),
         })?;
-        File::create(folder.join(HAS_GAME)).map_err(failed(folder))?;
+        File::options()
+            .append(true)
+            .create(true)
+            .open(folder.join(HAS_GAME))
+            .map_err(failed(folder))?;
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             read => Some(read.map_err(failed(&path))?),
@@ -62,8 +76,13 @@ impl Outbox {
             tracing::warn!(copy = %copy.display(), "the outbox has a torn or damaged entry");
             write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
         }
-        outbox.shelf =
-            Some(Box::new(OutboxFile { path, appender: None, _lock: (Held::new(&lock), lock) }));
+        let syncer = Syncer::start(waker).map_err(failed(&path))?;
+        outbox.shelf = Some(Box::new(OutboxFile {
+            path,
+            appender: None,
+            syncer,
+            _lock: (Held::new(&lock), lock),
+        }));
         outbox.rewrite()?;
         Ok(outbox)
     }
@@ -116,14 +135,14 @@ impl Outbox {
 }
 
 impl Shelf for OutboxFile {
-    fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError> {
+    fn append(&mut self, bytes: &[u8]) -> Result<bool, GameError> {
         let has_room = |it: &Appender| it.size_bytes + bytes.len() <= it.most_bytes;
-        let Some(mut appender) = self.appender.take().filter(has_room) else { return Ok(false) };
+        let is_sound = self.synced().is_some();
+        let Some(mut appender) = self.appender.take().filter(|it| is_sound && has_room(it)) else {
+            return Ok(false);
+        };
         let Appender { file, size_bytes, .. } = &mut appender;
-        let written = file.write_all(bytes);
-        if let Err(error) =
-            written.and_then(|()| if is_durable { file.sync_data() } else { Ok(()) })
-        {
+        if let Err(error) = file.write_all(bytes) {
             // The call fails, so a later session should not find its move.
             _ = file.set_len(*size_bytes as u64);
             return Err(failed(&self.path)(error));
@@ -133,12 +152,22 @@ impl Shelf for OutboxFile {
         Ok(true)
     }
 
+    fn sync(&mut self, through: MoveId, is_urgent: bool) {
+        if is_urgent { self.syncer.sync_now(through) } else { self.syncer.sync_soon(through) }
+    }
+
+    fn synced(&self) -> Option<MoveId> {
+        self.syncer.synced()
+    }
+
     fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError> {
+        // Windows cannot replace a file that is open, nor shorten one that is open for appending.
         self.appender = None;
+        self.syncer.turn_to(None);
         write_whole(&self.path, bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
-        // Windows cannot shorten a file that is open for appending.
         let mut file = File::options().write(true).open(&self.path).map_err(failed(&self.path))?;
         file.seek(SeekFrom::End(0)).map_err(failed(&self.path))?;
+        self.syncer.turn_to(Some(file.try_clone().map_err(failed(&self.path))?));
         let size_bytes = bytes.len();
         self.appender =
             Some(Appender { file, size_bytes, most_bytes: 2 * size_bytes + SLACK_BYTES });

@@ -7,6 +7,8 @@
 mod file;
 mod format;
 mod page;
+#[cfg(feature = "member")]
+mod syncer;
 #[cfg(test)]
 mod tests;
 
@@ -46,8 +48,14 @@ pub(crate) type Commitment = (Bytes, u64);
 
 /// Where an outbox is written as it changes.
 trait Shelf: Send + Sync {
-    /// Adds to the end, and perhaps waits for the disk. Returns false if the whole must be written instead.
-    fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError>;
+    /// Adds to the end, without waiting for the disk. Returns false if the whole must be written instead.
+    fn append(&mut self, bytes: &[u8]) -> Result<bool, GameError>;
+
+    /// Syncs all that has been added, which ends with this move. It waits only if that `is_urgent`.
+    fn sync(&mut self, through: MoveId, is_urgent: bool);
+
+    /// The last move that is synced. There is none once a sync has failed, until the whole is written.
+    fn synced(&self) -> Option<MoveId>;
 
     /// Replaces the whole, durably.
     fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError>;
@@ -71,6 +79,8 @@ pub(crate) struct Outbox {
     records: Option<Vec<(Option<MoveId>, Vec<u8>)>>,
     /// The moves whose records a page has yet to store.
     pub unstored: BTreeSet<MoveId>,
+    /// No move after this one is sent from a shelf, since a power cut could still take it away.
+    synced: u64,
     /// Entries that the shelf lacks.
     unwritten: Vec<u8>,
     has_changed: bool,
@@ -92,11 +102,11 @@ impl Outbox {
         let entry = Entry::Made { number: number.to_le_bytes(), is_nameless: false, body };
         self.write(entry)?;
         self.moves.back_mut().expect("it was just made").past = Past::Unsent;
+        self.shelf.iter_mut().for_each(|it| it.sync(MoveId(self.next_id), false));
         Ok(MoveId(self.next_id))
     }
 
     /// An ID that no move has, for something else that is settled as one.
-    #[cfg(feature = "member")]
     pub fn spare_id(&mut self) -> MoveId {
         self.next_id += 1;
         MoveId(self.next_id)
@@ -110,7 +120,25 @@ impl Outbox {
     /// Keeps a commitment, and drops those whose time has passed by `now_ms`.
     pub fn commit(&mut self, id: [u8; 32], it: Commitment, now_ms: u64) -> Result<(), GameError> {
         self.commitments.retain(|_, (_, by_ms)| now_ms < *by_ms);
-        self.write(Entry::Commitment(id, it))
+        self.write(Entry::Commitment(id, it))?;
+        self.flush().inspect_err(|_| _ = self.commitments.remove(&id))
+    }
+
+    /// Waits until all that is on its shelf is on the disk.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        let Some(through) = self.shelf.is_some().then(|| self.spare_id()) else { return Ok(()) };
+        self.shelf.iter_mut().for_each(|it| it.sync(through, true));
+        self.note_synced()
+    }
+
+    /// Learns how far the shelf has synced. If that has failed, it writes the whole anew.
+    fn note_synced(&mut self) -> Result<(), GameError> {
+        match self.shelf.as_ref().map(|it| it.synced()) {
+            None => self.synced = self.next_id,
+            Some(Some(through)) => self.synced = self.synced.max(through.0),
+            Some(None) => self.rewrite()?,
+        }
+        Ok(())
     }
 
     fn hold(&mut self, number: u64, past: Past, body: Body) {
@@ -140,11 +168,17 @@ impl Outbox {
     /// overtake the first.
     pub fn envelopes_from(&mut self, from: u64, window: usize) -> Vec<(u64, Bytes)> {
         let Some(unsettled) = self.moves.front().map(|it| it.number) else { return Vec::new() };
+        self.note_synced()
+            .unwrap_or_else(|error| tracing::debug!(%error, "moves wait for the disk"));
         let mut envelopes = Vec::new();
         for index in from.saturating_sub(unsettled)..window as u64 {
             let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
             let next = self.moves.get_mut(index as usize).filter(is_next);
-            let Some(it) = next.filter(|it| !self.unstored.contains(&it.id)) else { break };
+            let Some(it) =
+                next.filter(|it| it.id.0 <= self.synced && !self.unstored.contains(&it.id))
+            else {
+                break;
+            };
             it.mark_sent();
             let (number, follows) = (it.number, if index == 0 { 0 } else { it.number - 1 });
             envelopes.push((number, wrap(Turn { number, follows, unsettled }, &it.body)));
@@ -212,13 +246,13 @@ impl Outbox {
     pub fn write_notes(&mut self) {
         let notes = std::mem::take(&mut self.unwritten);
         if let Some(shelf) = self.shelf.as_mut().filter(|_| !notes.is_empty())
-            && !shelf.append(&notes, false).unwrap_or(false)
+            && !shelf.append(&notes).unwrap_or(false)
         {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
     }
 
-    /// Makes a change only once it is on the disk.
+    /// Makes a change only once it is in the file.
     fn write(&mut self, entry: Entry) -> Result<(), GameError> {
         if self.records.is_some() {
             self.write_in_page(entry);
@@ -227,7 +261,7 @@ impl Outbox {
         self.write_notes();
         let mut bytes = Vec::new();
         entry.write(&mut bytes);
-        while self.shelf.as_mut().map(|it| it.append(&bytes, true)).transpose()? == Some(false) {
+        while self.shelf.as_mut().map(|it| it.append(&bytes)).transpose()? == Some(false) {
             self.rewrite()?;
         }
         self.apply(entry);
@@ -238,7 +272,9 @@ impl Outbox {
     fn rewrite(&mut self) -> Result<(), GameError> {
         (self.has_changed, self.unwritten) = (true, Vec::new());
         let bytes = self.shelf.is_some().then(|| self.encode());
-        self.shelf.as_mut().zip(bytes).map_or(Ok(()), |(shelf, bytes)| shelf.rewrite(&bytes))
+        self.shelf.as_mut().zip(bytes).map_or(Ok(()), |(shelf, bytes)| shelf.rewrite(&bytes))?;
+        self.synced = self.next_id;
+        Ok(())
     }
 }
 

@@ -79,6 +79,7 @@ fn opening(request: &str) -> Result<Opening, GameError> {
 )]
 enum Request {
     Update,
+    Flush,
     Play(Box<RawValue>),
     Commit(String, Box<RawValue>),
     ShowTentative(bool),
@@ -103,6 +104,7 @@ enum Request {
 /// Makes the calls that are the same on a member and on a client, besides reads.
 fn keep_books(screen: &mut Screen, request: Request) -> Result<String, GameError> {
     match request {
+        Request::Flush => lock(&screen.desk.player.outbox).flush()?,
         Request::KeepOutcomes => screen.handed_out = None,
         Request::Heard(ids) => {
             let mut outbox = lock(&screen.desk.player.outbox);

@@ -26,9 +26,15 @@ pub(crate) const CERTIFICATE: &str = "certificate";
 const DOUBTS: &str = "stream";
 const EDGE: &str = "log-edge";
 /// A session leaves this file. The log then keeps all that no snapshot covers, since the game would be lost without.
+/// It is empty until a module has run the game.
 #[doc(hidden)]
 pub const HAS_GAME: &str = "has-game";
 const IDENTITY: &str = "identity";
+
+/// Whether a game has been played in this folder, and not yet by a module.
+pub(crate) fn has_native_game(folder: &Path) -> bool {
+    fs::metadata(folder.join(HAS_GAME)).is_ok_and(|it| it.len() == 0)
+}
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {

@@ -128,7 +128,12 @@ impl Membership {
             changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
         }
         if live || cause == Cause::Rejoining {
-            changes.extend(self.own_change(net, ledger, certificate, cx.newest));
+            changes.extend(self.own_change(
+                net,
+                ledger,
+                certificate,
+                cx.claimed.unwrap_or(cx.newest),
+            ));
         }
         changes.extend(self.release_applications(cx, ledger).into_iter().filter(|_| live));
         changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
