@@ -26,7 +26,8 @@ impl Rules for Land {
 
     fn apply(&mut self, ctx: &mut Context, (name, plot, end): Self::Move) {
         if name == "fill" {
-            self.plots.extend((plot..end).map(|it| (it, Plot { owner: "nobody".into(), price: 0 })));
+            self.plots
+                .extend((plot..end).map(|it| (it, Plot { owner: "nobody".into(), price: 0 })));
         } else if let Some(Plot { owner, price }) = self.plots.get_mut(&plot) {
             (*owner, *price) = (ctx.account[..8].into(), *price + 1);
         }

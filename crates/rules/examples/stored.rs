@@ -40,7 +40,8 @@ impl Rules for Market {
             Timer::Expire(plot) => self.expired.extend(self.land.remove(&plot).map(|_| plot)),
             Timer::Close(most) => {
                 for (key, bid) in ctx.revealed.iter().flat_map(|it| &it.values) {
-                    let bid = murmuration_rules::from_json(bid).ok().filter(|it| f64::from(*it) < most);
+                    let bid =
+                        murmuration_rules::from_json(bid).ok().filter(|it| f64::from(*it) < most);
                     self.bids.extend(bid.map(|it: u32| (ctx.accounts[key].clone(), it)));
                 }
             }

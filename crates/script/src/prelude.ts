@@ -121,6 +121,13 @@ function migrate(old: any, ctx: object, from: number): unknown {
   const fresh = new game();
   // A state of this very version has been migrated already.
   if (from === game.version || methods.migrate === Game.prototype.migrate) {
+    for (const [name, value] of Object.entries(fresh)) {
+      // C# stored each table as an array.
+      const isObject = typeof value === "object" && value !== null && !Array.isArray(value);
+      if (isObject && !game.tables.includes(name) && Array.isArray(old[name])) {
+        throw new TypeError(`the field ${name} was an array, so list it in \`static tables\`, or convert it in the \`migrate\` of a later version`);
+      }
+    }
     return define(old, fresh, Object.keys(fresh).filter((name) => !Object.hasOwn(old, name)));
   }
   const result = fresh.migrate(ctx, old, from);

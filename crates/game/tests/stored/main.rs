@@ -18,7 +18,11 @@ fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for it in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let to = to.join(it.file_name());
-        if it.path().is_dir() { copy(&it.path(), &to) } else { _ = fs::copy(it.path(), to).unwrap() }
+        if it.path().is_dir() {
+            copy(&it.path(), &to)
+        } else {
+            _ = fs::copy(it.path(), to).unwrap()
+        }
     }
 }
 
@@ -26,7 +30,8 @@ fn copy(from: &Path, to: &Path) {
 fn market(edits: &[(&str, &str)]) -> Vec<u8> {
     let (dir, source) = (TempDir::new().unwrap(), include_str!("market.js").to_owned());
     let path = dir.path().join("market.js");
-    fs::write(&path, edits.iter().fold(source, |source, (old, new)| source.replace(old, new))).unwrap();
+    fs::write(&path, edits.iter().fold(source, |source, (old, new)| source.replace(old, new)))
+        .unwrap();
     murmuration_script::build(path).unwrap()
 }
 
@@ -60,8 +65,11 @@ impl Host {
         let Self { game, dir, .. } = self;
         let node = game.node();
         drop(game);
-        node.shutdown().wait().unwrap();
-        let mut host = Self::start(dir, Opening { topic: topic.map(|it| it.parse().unwrap()), ..Opening::default() });
+        node.stop().wait();
+        let mut host = Self::start(
+            dir,
+            Opening { topic: topic.map(|it| it.parse().unwrap()), ..Opening::default() },
+        );
         host.until(|it| it.game.is_ready() && it.game.unsettled() == 0);
         host
     }
@@ -126,7 +134,9 @@ impl Host {
 fn a_game_in_rust_goes_on() {
     let mut host = Host::of("rust");
     assert!(host.refusal(market(&[])).contains("must be in Rust"));
-    host.goes_on_as_ann(murmuration_rules::build(&here().join("../rules"), Some("stored")).unwrap());
+    host.goes_on_as_ann(
+        murmuration_rules::build(&here().join("../rules"), Some("stored")).unwrap(),
+    );
 }
 
 #[test]
@@ -169,11 +179,15 @@ fn a_game_of_the_first_edition_goes_on_unless_its_snapshot_lacks_bids() {
 fn a_newcomer_gets_the_state_of_a_game_that_has_come_across() {
     let host = Host::of("page");
     let me = host.game.account().to_owned();
-    let mut host = host.goes_on(market(&[]), json!({&me: 42}), json!({"1": me, "10": me, "77": page_of("page")}));
+    let mut host = host.goes_on(
+        market(&[]),
+        json!({&me: 42}),
+        json!({"1": me, "10": me, "77": page_of("page")}),
+    );
     let dir = TempDir::new().unwrap();
     fs::copy(host.dir.path().join("world"), dir.path().join("world")).unwrap();
     let mut options = options(dir.path(), "guest");
-    options.contacts = vec![host.game.node().status().contact];
+    options.join = vec![host.game.node().status().contact.into()];
     let game = JsonSession::open(Node::start(options).unwrap(), Opening::default()).unwrap();
     let mut guest = Host { game, news: Vec::new(), dir };
     guest.game.play(r#"["count"]"#.into()).unwrap();
@@ -183,7 +197,9 @@ fn a_newcomer_gets_the_state_of_a_game_that_has_come_across() {
 
 /// The key of the page that played in that world.
 fn page_of(case: &str) -> String {
-    let storage = fs::read_to_string(here().join("tests/stored").join(case).join("localStorage.json")).unwrap();
+    let storage =
+        fs::read_to_string(here().join("tests/stored").join(case).join("localStorage.json"))
+            .unwrap();
     let name = storage.split('"').find(|it| it.starts_with("murmuration:outbox:")).unwrap();
     name.split(':').nth(3).unwrap().into()
 }
@@ -196,11 +212,19 @@ fn each_topic_goes_on_with_its_own_timers_and_outbox() {
     let Outcome::Illegal(words) = host.activate(market(&[]), false) else { panic!("it was taken") };
     assert!(words.contains("same topics"));
     assert_eq!(host.activate(module, false), Outcome::Taken);
-    host.until(|it| it.game.is_ready() && it.game.unsettled() == 0 && it.game.view().time().as_secs() >= 72);
-    assert_eq!(host.state(), json!({"bids": {&me: 42}, "counted": 2, "expired": [2], "land": {"1": me, "10": me}}));
+    host.until(|it| {
+        it.game.is_ready() && it.game.unsettled() == 0 && it.game.view().time().as_secs() >= 72
+    });
+    assert_eq!(
+        host.state(),
+        json!({"bids": {&me: 42}, "counted": 2, "expired": [2], "land": {"1": me, "10": me}})
+    );
     let mut host = host.restart(Some("south"));
     host.until(|it| it.state()["expired"] != json!([]));
-    assert_eq!(host.state(), json!({"bids": {}, "counted": 1, "expired": [5], "land": {"77": page_of("topics")}}));
+    assert_eq!(
+        host.state(),
+        json!({"bids": {}, "counted": 1, "expired": [5], "land": {"77": page_of("topics")}})
+    );
 }
 
 #[test]
@@ -212,4 +236,17 @@ fn moves_after_the_snapshot_are_played_on_a_module_only_if_the_owner_asks() {
     assert_eq!(host.activate(market(&[]), true), Outcome::Taken);
     host.until(|it| it.game.unsettled() == 0);
     assert_eq!((&host.state()["land"]["3"], &host.state()["counted"]), (&json!("Ann"), &json!(2)));
+}
+
+/// The refusal's advice is to run the earlier release again, which knows no later ledger than the second.
+#[test]
+fn a_world_stays_open_to_the_earlier_release_until_its_game_has_come_across() {
+    let (mut held, mut across) = (Host::of("behind"), Host::of("node"));
+    assert_eq!(across.activate(market(&[]), false), Outcome::Taken);
+    across.until(|it| it.game.is_ready());
+    let mut across = across.restart(None);
+    across.until(|it| it.game.node().status().ledger_version == LedgerVersion::NEWEST);
+    let later = across.game.node().time() + Duration::from_secs(5);
+    held.until(|it| it.game.node().time() > later);
+    assert_eq!(held.game.node().status().ledger_version, LedgerVersion::V2);
 }
