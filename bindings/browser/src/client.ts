@@ -6,7 +6,7 @@ import { Outbox } from "./outbox.js";
 import { claim, type KeyOptions, random, Shelf } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";
 import { UsedKeys } from "./retries.js";
-import { encoder, instantiate, type Obey, type Span, type Wasm } from "./wasm.js";
+import { encoder, instantiate, type Span, type Wasm } from "./wasm.js";
 
 export interface ClientOptions extends KeyOptions {
   /** The only topics to take and to publish in. Without this it takes every event. */
@@ -34,7 +34,9 @@ export interface PublishOptions {
 /** What a `Session` asks of its client. */
 export interface Call {
   (request: { call: string; seen: number }): Promise<void>;
-  game(verb: string, request: unknown, obey: Obey): any;
+  game(verb: string, request: unknown): any;
+  /** A call that only reads. It still answers once the client has stopped. */
+  read(request: unknown): any;
   /** Resolves once the last move is stored, or with the reason why it is dropped. */
   stored?(): Promise<Error | undefined> | undefined;
 }
@@ -78,7 +80,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
         if (seen) client.#wake();
         return client.#nextTurn();
       };
-      const call = Object.assign(changed, { game: client.#game.bind(client), stored: () => client.#outbox.stored() });
+      const call = Object.assign(changed, { game: client.#game.bind(client), read: client.#ask.bind(client), stored: () => client.#outbox.stored() });
       return { call, isEnding: client.#ended?.cause === "shut_down" };
     };
   }
@@ -169,12 +171,23 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     return items;
   }
 
-  #game(verb: string, request: unknown, obey: Obey): unknown {
+  #ask(request: unknown): any {
+    try {
+      return this.#wasm("game", encoder.encode(JSON.stringify(request))).ok;
+    } catch (error) {
+      if (error instanceof Refused) throw error;
+      // The WebAssembly half has trapped, as when a game's state outgrows the page's memory.
+      this.#end(new Stopped(`the client has failed: ${error}`, "panicked"));
+      throw this.#ended;
+    }
+  }
+
+  #game(verb: string, request: unknown): unknown {
     if (verb === "close") return this.#ended ?? this.#outbox.close();
     if (this.#ended) throw this.#ended;
     if (verb === "open") {
       const { topics, start = "snapshot" } = this.#options;
-      const [, , topic] = request as [number, number, string | null];
+      const { topic = null } = request as { topic?: string };
       if (JSON.stringify(topics ?? [null]) !== JSON.stringify([topic]) || start !== "snapshot" || this.#reader) {
         const wanted = topic === null ? "no `topics`" : `\`topics: ${JSON.stringify([topic])}\``;
         throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
@@ -184,7 +197,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
       this.#reader = "game";
       return player;
     }
-    const answer = this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
+    const answer = this.#ask(request);
     if (answer?.news) answer.news.unshift(...this.#outbox.news.splice(0));
     else if (typeof request === "object") this.#outbox.save();
     if (typeof request === "object" || answer.news?.length > 0) queueMicrotask(() => this.#turn());

@@ -6,5 +6,7 @@
 
 mod calls;
 #[cfg(target_arch = "wasm32")]
+mod engine;
+#[cfg(target_arch = "wasm32")]
 mod exports;
 mod report;

@@ -9,7 +9,7 @@ mod format;
 mod page;
 #[cfg(feature = "member")]
 mod syncer;
-#[cfg(test)]
+#[cfg(all(test, feature = "member"))]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -134,15 +134,13 @@ impl Host {
 fn a_game_in_rust_goes_on() {
     let mut host = Host::of("rust");
     assert!(host.refusal(market(&[])).contains("must be in Rust"));
-    host.goes_on_as_ann(
-        murmuration_rules::build(&here().join("../rules"), Some("stored")).unwrap(),
-    );
+    host.goes_on_as_ann(test_games::module("stored"));
 }
 
 #[test]
 fn a_game_in_node_goes_on() {
     let odd = Host::of("node").goes_on_as_ann(market(&[]));
-    assert_eq!(odd, r#"{"text":"é\ud800","large":1e+21,"pairs":[1,2]}"#);
+    assert_eq!(odd, r#"{"large":1e+21,"pairs":[1,2],"text":"é\ud800"}"#);
 }
 
 #[test]
@@ -191,7 +189,8 @@ fn a_newcomer_gets_the_state_of_a_game_that_has_come_across() {
     let game = JsonSession::open(Node::start(options).unwrap(), Opening::default()).unwrap();
     let mut guest = Host { game, news: Vec::new(), dir };
     guest.game.play(r#"["count"]"#.into()).unwrap();
-    [&mut guest, &mut host].map(|it| it.until(|it| it.state()["counted"] == 3));
+    guest.until(|it| it.state()["counted"] == 3);
+    host.until(|it| it.state()["counted"] == 3);
     assert_eq!(guest.game.view().hash(), host.game.view().hash());
 }
 
@@ -201,7 +200,7 @@ fn page_of(case: &str) -> String {
         fs::read_to_string(here().join("tests/stored").join(case).join("localStorage.json"))
             .unwrap();
     let name = storage.split('"').find(|it| it.starts_with("murmuration:outbox:")).unwrap();
-    name.split(':').nth(3).unwrap().into()
+    name.split(':').nth(3).unwrap()[..64].into()
 }
 
 #[test]
