@@ -1,19 +1,13 @@
 // A page runs the world's module just as a member does.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { chatHost, play } from "./chat.js";
-import { endAll, moduleOf, openBrowser, until } from "./harness.js";
+import { ask, endAll, moduleOf, openBrowser, until } from "./harness.js";
 
 /** What the daemon's own copy of the game has. */
-async function stateAt({ data }) {
-  const { api } = JSON.parse(readFileSync(join(data, "addresses.json"), "utf8"));
-  const headers = { authorization: `Bearer ${readFileSync(join(data, "api-token"), "utf8").trim()}` };
-  return (await fetch(`http://${api}/v1/state`, { headers })).json();
-}
+const stateAt = (host) => ask(host, "state");
 
 async function assertSameAs(host, page) {
   const seen = () => page.evaluate(() => ({ position: game.position, hash: game.hash, value: JSON.parse(JSON.stringify(game.state)) }));

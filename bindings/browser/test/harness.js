@@ -26,8 +26,19 @@ export const newFolder = () => join(folder, String(folders++));
 /** The path of the module of a file in `rules`. */
 export function moduleOf(name) {
   const [rules, out] = [fileURLToPath(new URL(`rules/${name}.js`, import.meta.url)), join(folder, `${name}.wasm`)];
-  if (!existsSync(out)) execFileSync(PROGRAM, ["game", "build", rules, "--out", out], { stdio: "pipe" });
+  return existsSync(out) ? out : build(rules, out);
+}
+
+export function build(rules, out) {
+  execFileSync(PROGRAM, ["game", "build", rules, "--out", out], { stdio: "pipe" });
   return out;
+}
+
+/** A daemon's answer to a request of its API. */
+export async function ask({ data }, path, request = {}) {
+  const { api } = JSON.parse(readFileSync(join(data, "addresses.json"), "utf8"));
+  const headers = { authorization: `Bearer ${readFileSync(join(data, "api-token"), "utf8").trim()}` };
+  return (await fetch(`http://${api}/v1/${path}`, { headers, ...request })).json();
 }
 
 export async function endAll() {

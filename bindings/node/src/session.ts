@@ -156,6 +156,11 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     }
   }
 
+  /** Blocks until every move so far is synced, so that not even a power cut loses it. A page cannot wait, and has `stored` news. */
+  flush(): void {
+    this.#ask("call", "flush");
+  }
+
   /** Commits this player to a secret value in the open showdown of that name. */
   commit(name: string, value: unknown = null): void {
     this.#ask("call", { commit: [name, plain(value)] });

@@ -142,6 +142,10 @@ class Session:
                 raise TypeError(str(error)) from None
             raise
 
+    def flush(self) -> None:
+        """Waits until every move so far is synced, so that not even a power cut loses it."""
+        self._ask("call", "flush")
+
     def commit(self, name: str, value: Any = None) -> None:
         """Commits this player to a secret value in the open showdown of that name."""
         self._ask("call", {"commit": [name, value]})

@@ -100,6 +100,9 @@ namespace Murmuration.Games
             catch (MurmurationException error) when (error.Message.StartsWith("no move", StringComparison.Ordinal)) { throw new ArgumentException(error.Message); }
         }
 
+        /// <summary>Waits until every move so far is synced, so that not even a power cut loses it.</summary>
+        public void Flush() => Call("flush");
+
         /// <summary>Commits this player to a secret value in the open showdown of that name.</summary>
         public void Commit(string name, object value = null) => Call(new { commit = new[] { name, value } });
 

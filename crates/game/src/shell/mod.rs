@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `"update"` | `{"seen", "position", "time_ms", "is_ready", "unsettled", "version", "cursor", "news"}`. It says that the last update's news was handled |
 //! | `{"play": MOVE}` | The move's ID |
+//! | `"flush"` | `true`, once a member's moves are synced |
 //! | `{"commit": [NAME, VALUE]}`, `{"show_tentative": BOOL}` | Whether it did anything |
 //! | `{"activate": {"owner_key": PATH, "module": PATH, "rescue": BOOL}}` | An ID, which is settled as a move's is |
 //! | `"keep_outcomes"`, `{"heard": [ID]}` | After the first, an outcome stays in the outbox until it is heard |

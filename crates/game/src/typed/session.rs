@@ -83,6 +83,11 @@ impl<G: Versions> Session<G> {
         self.json.play(G::move_as_json(action).map_err(GameError::BadRequest)?.into())
     }
 
+    /// Waits until every move so far is synced, so that not even a power cut loses it.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        self.json.flush()
+    }
+
     /// Commits this player to a secret `value` in the open [showdown](crate::Context::showdown) of that name.
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
         self.json.commit(name, value)
