@@ -46,8 +46,10 @@ impl Page {
         _ = if has_topic { town.join_for_ore(start) } else { town.join(town.config(start)) };
         town.players[0].reads = false;
         town.join_from_the_beginning();
-        let (client, opening) = (&town.players[0].client, if has_topic { r#"{"topic": "ore"}"# } else { "{}" });
-        let game = ClientSession::open(client, &identity(50), opening, None, [0; 32], Module::load).unwrap();
+        let (client, opening) =
+            (&town.players[0].client, if has_topic { r#"{"topic": "ore"}"# } else { "{}" });
+        let game = ClientSession::open(client, &identity(50), opening, None, [0; 32], Module::load)
+            .unwrap();
         let mut page = Self { town, game, time_ms: 0 };
         assert!((0..20).map(|_| page.second()).last().unwrap().contains(r#""is_ready":true"#));
         page
@@ -70,7 +72,8 @@ impl Page {
     /// The snapshot that a member has there.
     fn snapshot(&self, position: u64) -> Bytes {
         let module = self.town.houses[0].module.clone();
-        let mut replay = Replay::new(Module::load, &self.town.world, None, Box::new(move |_| module.clone()));
+        let mut replay =
+            Replay::new(Module::load, &self.town.world, None, Box::new(move |_| module.clone()));
         let items = self.town.players[1].items.iter().map(|it| &it.1);
         for item in items.take_while(|it| it.place.position.0 <= position) {
             replay.apply(item).unwrap();
@@ -95,9 +98,14 @@ impl Page {
 
     /// It computes its state again, still differs, and keeps what it had.
     fn assert_is_stuck(&mut self) {
-        let read = |it: &mut Self| it.game.call(&mut it.town.players[0].client, it.town.now, r#""hash""#).unwrap();
+        let read = |it: &mut Self| {
+            it.game.call(&mut it.town.players[0].client, it.town.now, r#""hash""#).unwrap()
+        };
         let (before, news) = (read(self), String::from_iter((0..60).map(|_| self.second())));
-        assert!(news.contains("still differs") && !news.contains(r#""type":"move""#), "{news:.2000}");
+        assert!(
+            news.contains("still differs") && !news.contains(r#""type":"move""#),
+            "{news:.2000}"
+        );
         assert_eq!(read(self), before);
     }
 }
@@ -117,7 +125,8 @@ fn a_page_that_agrees_plays_on_and_one_that_differs_is_told_and_keeps_its_state(
 #[test]
 fn a_page_is_told_of_a_sealed_snapshot_that_no_game_would_take_there() {
     for has_topic in [false, true] {
-        let sections = Sections { topics: [(ore().unwrap(), "other".into())].into(), rest: "".into() };
+        let sections =
+            Sections { topics: [(ore().unwrap(), "other".into())].into(), rest: "".into() };
         let mut page = Page::open(has_topic);
         assert!(page.seal(1821, sections.join()));
         page.assert_is_stuck();

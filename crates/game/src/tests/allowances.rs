@@ -71,8 +71,7 @@ fn a_cheater_cannot_spend_another_accounts_credit() {
     let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
     let (honest, heavy) = (PeerId([1; 32]), r#"["work",100000]"#);
     it.apply(honest, 0, turn(1, r#"["work",0]"#));
-    (0..200)
-        .for_each(|key| it.apply(cheater(key), 60_000, r#"["work",-1]"#.into()));
+    (0..200).for_each(|key| it.apply(cheater(key), 60_000, r#"["work",-1]"#.into()));
     it.apply(PeerId([2; 32]), 60_000, turn(1, heavy));
     it.apply(honest, 60_000, turn(2, heavy));
     assert_eq!((it.read(&["done"]), it.deferred), (2.into(), vec![(PeerId([2; 32]), 1)]));

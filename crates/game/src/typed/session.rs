@@ -103,6 +103,16 @@ impl<G: Versions> Session<G> {
         self.json.activate(owner, Activation { module, rescue: false })
     }
 
+    /// The same for a game that is stuck. Every game goes back to where this one stuck, and plays all later moves on the module.
+    pub fn rescue(
+        &mut self,
+        owner: &OwnerKey,
+        module: impl Into<ModuleSource>,
+    ) -> Result<MoveId, GameError> {
+        let module = module.into().read().map_err(GameError::bad_request)?;
+        self.json.activate(owner, Activation { module, rescue: true })
+    }
+
     /// Takes what has come, and returns the news. Call it once a frame.
     pub fn update(&mut self) -> Result<Vec<News>, GameError> {
         self.check()?;

@@ -21,13 +21,17 @@ fn pay_and_forge(player: &mut Player, others: &mut [&mut Player]) -> (Position, 
         newest(player) > before && player.game.unsettled() == 0
     });
     let snapshot = player.node().read_snapshot(Position(0)).wait().unwrap().unwrap();
-    let (mut bytes, at) = (snapshot.bytes.to_vec(), snapshot.bytes.windows(5).position(|it| it == b",777]").unwrap());
+    let (mut bytes, at) =
+        (snapshot.bytes.to_vec(), snapshot.bytes.windows(5).position(|it| it == b",777]").unwrap());
     bytes[at + 1] = b'9';
     (snapshot.position, bytes.into())
 }
 
 fn says(player: &Player, words: &str) -> bool {
-    player.news.iter().any(|it| matches!(it, News::Waiting(Wait::Desync, said) if said.contains(words)))
+    player
+        .news
+        .iter()
+        .any(|it| matches!(it, News::Waiting(Wait::Desync, said) if said.contains(words)))
 }
 
 fn is_honest(player: &Player) -> bool {
@@ -37,7 +41,8 @@ fn is_honest(player: &Player) -> bool {
 /// Two modified peers seal a state of their own, beside an honest founder.
 fn outvoted(world: &World) -> (Player, [Node; 2], Position) {
     let mut ann: Player = world.start("ann", None);
-    let mods = ["bob", "cat"].map(|name| Node::start(world.options(name, Some(ann.node()))).unwrap());
+    let mods =
+        ["bob", "cat"].map(|name| Node::start(world.options(name, Some(ann.node()))).unwrap());
     until!(ann => mods.iter().all(|it| it.status().council.seated));
     let (position, forged) = pay_and_forge(&mut ann, &mut []);
     for node in &mods {
@@ -53,14 +58,15 @@ fn two_modified_peers_replace_no_honest_state_and_the_owner_can_go_on_from_it() 
     let (mut ann, mods, position) = outvoted(&world);
     ann.pay([777]);
     assert!(is_honest(&ann) && ann.game.state().payments() == 500 && !ann.game.is_ready());
-    let kept = ["own", "sealed"].map(|it| fs::read(world.dir.path().join(format!("ann/desync/{position}.{it}"))).unwrap());
+    let kept = ["own", "sealed"]
+        .map(|it| fs::read(world.dir.path().join(format!("ann/desync/{position}.{it}"))).unwrap());
     assert!(kept[0] != kept[1] && kept[0].len() == kept[1].len());
 
     ann.crash();
     let mut ann: Player = world.start("ann", Some(&mods[0]));
     until!(ann => says(&ann, "still differs"));
     assert!(is_honest(&ann) && ann.game.unsettled() == 1);
-    ann.game.activate(&world.owner, Activation { module: BANK.clone().into(), rescue: true }).unwrap();
+    ann.game.rescue(&world.owner, BANK.clone()).unwrap();
     until!(ann => ann.game.state().payments() == 501 && ann.node().status().desync.is_none());
     assert!(is_honest(&ann) && ann.game.is_ready());
 }
@@ -94,6 +100,10 @@ fn a_peer_whose_own_snapshot_was_wrong_computes_it_again_from_the_last_agreed_on
     let mut bob: Player = Player::new(node);
     bob.pay([777]);
     until!(ann, bob => ann.game.state().payments() == 1001 && bob.game.unsettled() == 0);
-    assert!(bob.has_waited_for(Wait::Desync) && is_honest(&bob) && !world.dir.path().join("bob/desync").exists());
+    assert!(
+        bob.has_waited_for(Wait::Desync)
+            && is_honest(&bob)
+            && !world.dir.path().join("bob/desync").exists()
+    );
     assert_eq!(bob.node().snapshots().pop(), bob.node().status().sealed_snapshot);
 }
