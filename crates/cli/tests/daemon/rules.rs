@@ -25,7 +25,7 @@ export default class Market extends Game {
   }
   count() { this.turns += 1; }
   crash() { this.turns = -1; null.field; }
-  auction(ctx) { ctx.showdown("lot", { commitMs: 5000, revealMs: 5000 }, "close"); }
+  auction(ctx) { ctx.showdown({ name: "lot", commitMs: 5000, revealMs: 5000 }, "close"); }
   close(ctx) { this.bids = Object.values(ctx.revealed.values); }
 }
 "#;
