@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `"update"` | `{"seen", "position", "time_ms", "is_ready", "unsettled", "version", "cursor", "news"}`. It says that the last update's news was handled |
 //! | `{"play": MOVE}` | The move's ID |
+//! | `"flush"` | `true`, once a member's moves are synced |
 //! | `{"commit": [NAME, VALUE]}`, `{"show_tentative": BOOL}` | Whether it did anything |
 //! | `{"activate": {"owner_key": PATH, "module": PATH, "rescue": BOOL}}` | An ID, which is settled as a move's is |
 //! | `"keep_outcomes"`, `{"heard": [ID]}` | After the first, an outcome stays in the outbox until it is heard |
@@ -79,6 +80,7 @@ fn opening(request: &str) -> Result<Opening, GameError> {
 )]
 enum Request {
     Update,
+    Flush,
     Play(Box<RawValue>),
     Commit(String, Box<RawValue>),
     ShowTentative(bool),
@@ -103,6 +105,7 @@ enum Request {
 /// Makes the calls that are the same on a member and on a client, besides reads.
 fn keep_books(screen: &mut Screen, request: Request) -> Result<String, GameError> {
     match request {
+        Request::Flush => lock(&screen.desk.player.outbox).flush()?,
         Request::KeepOutcomes => screen.handed_out = None,
         Request::Heard(ids) => {
             let mut outbox = lock(&screen.desk.player.outbox);
