@@ -35,6 +35,10 @@ impl Prediction {
         Self { state: base.state().clone(), base, own: None, others: 0, others_steps: 0, moves: 0 }
     }
 
+    pub fn has_others(&self) -> bool {
+        self.others > 0
+    }
+
     /// Returns the steps that it took. A machine that fails here will say so when the move is final.
     fn guess(
         &mut self,

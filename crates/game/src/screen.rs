@@ -296,7 +296,12 @@ impl Screen {
 
     /// The state with the moves that are on their way. It begins none after so many `steps`, and then asks the engine.
     pub fn predicted(&mut self, steps: u64) -> &State {
-        lock(&self.desk.tray).wants_guesses = true;
+        let mut tray = lock(&self.desk.tray);
+        tray.wants_guesses = true;
+        // The engine may have made it before the program stopped asking for those.
+        let unwanted = self.guess.take_if(|it| it.has_others() && !tray.wants_tentative);
+        self.is_guess_the_engines &= unwanted.is_none();
+        drop(tray);
         let (waiting, known) = (&self.waiting.0, self.guess.as_ref().and_then(|it| it.own));
         let new = waiting.range(waiting.partition_point(|it| Some(it.0) <= known)..);
         if new.len() > 0 && self.view.module.is_some() {

@@ -44,11 +44,10 @@ fn a_snapshot_that_cannot_be_stored_is_reported_and_the_log_keeps_the_game() {
 }
 
 #[test]
-fn a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again() {
+fn a_newcomer_during_a_showdown_takes_the_same_snapshots_as_the_others() {
     let world = World::hosted();
     let mut ann: Player = world.start("ann", None);
     let node = ann.node().clone();
-    // Only a session's events move a game to the second edition.
     until!(ann => node.publish(r#"{"Auction": 3600000}"#).wait().is_ok());
     let (mut stream, hour) = (node.subscribe(Position(0)), Duration::from_secs(3600));
     stream.next_timeout(hour).unwrap();
@@ -68,7 +67,8 @@ fn a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again() {
     until!(ann, bob => bob.game.is_ready());
     assert!(!bob.news.contains(&News::Loaded(Position(0))));
     let before = bob.game.position().0;
-    bob.pay(0..1000);
+    // A snapshot is due only once the log has grown by as much as the state.
+    bob.pay(0..3000);
     let newest =
         |it: &Player| it.node().snapshots().pop().filter(|it| it.position.0 > before + 500);
     until!(ann, bob => newest(&ann).is_some() && newest(&ann) == newest(&bob));
