@@ -41,6 +41,7 @@ mod known_issues;
 mod late;
 mod leaving;
 mod liars;
+mod lulls;
 mod lying_hubs;
 mod next_councils;
 mod objections;
