@@ -54,6 +54,30 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
 
+  /v1/stages:
+    get:
+      operationId: stages
+      summary: How long each stage of a round has taken at this peer, and what slow rounds waited for
+      description: |
+        Counts since the start, of the rounds that had events. `docs/scenarios.md` lists the roles, stages and waits, which may change between releases.
+      responses:
+        "200":
+          description: Both maps are by role.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [times_ms, waits]
+                properties:
+                  times_ms:
+                    type: object
+                    description: For each role and stage, how often each number of milliseconds was measured.
+                  waits:
+                    type: object
+                    description: For each role, the number of rounds by what they waited for.
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
   /v1/events:
     post:
       operationId: publish

@@ -116,7 +116,7 @@
 //! | `net` | Links, the clock, and congestion control |
 //! | `io` | Outputs, and what waits for the disk |
 //! | `wire`, `store` | The formats of datagrams and of the log |
-//! | `timeouts` | The waits that are counted in rounds |
+//! | `timeouts`, `stages` | The waits that are counted in rounds; measuring where a round's time goes |
 //! | `chain`, with its `types`, `vote` and [`params`] | The crate `murmuration-chain`. It knows no time and no link |
 //!
 //! The `lab` feature adds what only the simulator and the fuzzers need: hooks for faults, a memo that
@@ -140,6 +140,7 @@ mod replica;
 mod restart;
 mod snapshots;
 mod spread;
+mod stages;
 mod store;
 mod sync;
 mod timeouts;
@@ -178,6 +179,7 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
 pub use peer::tentative::Tentative;
+pub use stages::{Histogram, Role, Stage, Stages, Wait};
 pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;

@@ -14,7 +14,7 @@ type Levels = &'static [&'static [&'static str]];
 /// The lowest are what the core's root takes from the chain's crate.
 const CORE: Levels = &[
     &["types", "vote", "params", "chain"],
-    &["timeouts"],
+    &["timeouts", "stages"],
     &["wire", "store"],
     &["io"],
     &["net"],

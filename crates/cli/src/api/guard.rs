@@ -23,7 +23,7 @@ use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
 /// What the read-only token can get. A ticket would let its holder join, and a WebSocket publishes.
-const READABLE: [&str; 9] = [
+const READABLE: [&str; 10] = [
     "/",
     "/metrics",
     "/openapi.yaml",
@@ -32,6 +32,7 @@ const READABLE: [&str; 9] = [
     "/v1/players",
     "/v1/settings",
     "/v1/snapshot",
+    "/v1/stages",
     "/v1/status",
 ];
 

@@ -4,7 +4,9 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use murmuration::{CheckpointId, Phase};
-use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use prometheus::{
+    Counter, Gauge, GaugeVec, IntCounterVec, Opts, Registry, TEXT_FORMAT, TextEncoder,
+};
 
 use super::status::{SYNC_MICROS, TOTALS};
 use super::{Api, Shared};
@@ -32,6 +34,12 @@ fn render(api: &Api) -> prometheus::Result<String> {
         "client",
         clients,
     )?;
+    let help = "Rounds with events, by what held them up.";
+    let rounds = IntCounterVec::new(Opts::new("rounds_total", help), &["waited_for"])?;
+    for (wait, count) in api.node.stages().waits.into_values().flatten() {
+        rounds.with_label_values(&[format!("{wait:?}").to_lowercase()]).inc_by(count);
+    }
+    scrape.0.register(Box::new(rounds))?;
     let cursors = api.cursors.read(&api.node).unwrap_or_default().places;
     let cursors = cursors.into_iter().map(|(name, at)| (name, at.position.0 as f64));
     scrape.labelled("cursor_position", "How far a named consumer has got.", "cursor", cursors)?;

@@ -86,6 +86,7 @@ impl Api {
         Router::new()
             .route("/v1/status", get(status::status))
             .route("/v1/history", get(status::history))
+            .route("/v1/stages", get(status::stages))
             .route("/v1/events", post(publish::one).get(stream::events))
             .route("/v1/batch", post(publish::batch))
             .route("/v1/keys/{key}", get(publish::look_up))

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use murmuration::{Counters, Stats};
+use murmuration::{Counters, Stages, Stats};
 use serde::Serialize;
 
 use super::monitor::{Sample, millis};
@@ -101,6 +101,10 @@ impl Api {
 
 pub(super) async fn status(State(api): Shared) -> Json<Report> {
     Json(api.report())
+}
+
+pub(super) async fn stages(State(api): Shared) -> Json<Stages> {
+    Json(api.node.stages())
 }
 
 #[derive(Serialize)]

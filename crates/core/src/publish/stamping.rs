@@ -391,7 +391,8 @@ impl Publishing {
             let allowance = if has_room { allowance } else { 0 };
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
-            for parcel in self.publisher.stamp(ledger, (slot, allowance, for_repeats), stamp) {
+            let room = (slot, allowance, for_repeats);
+            for parcel in self.publisher.stamp((net.now, ledger), room, stamp) {
                 open.pool.insert(net, parcel.clone(), None);
                 self.admission.stamped.add(round, parcel.bytes.len());
                 spread.publish(ledger, parcel);

@@ -13,6 +13,7 @@ use crate::params;
 use crate::params::{LEAST_COPIES, WINDOW};
 use crate::replica::Replica;
 use crate::spread::Spread;
+use crate::stages::Stage;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
 use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
@@ -237,6 +238,7 @@ impl Voting {
                 continue;
             }
             open.admissions.report(net, (ledger, hubs), (&open.pool, cutoff), cx.me);
+            open.timeline.mark(Stage::Cutoff, net.now);
             let waits = Waits::of(net, hubs, council);
             if let Some(waits) = waits {
                 let due = cutoff + open.admissions.due(hubs, council, waits);
@@ -269,6 +271,7 @@ impl Voting {
                     net.send_messages(seat, None, parts.map(Message::Draft));
                 }
                 lulls.extend(lull);
+                open.timeline.mark(Stage::Draft, net.now);
                 parts.into_iter().for_each(|part| open.draft.add(part));
             }
         }
@@ -324,6 +327,7 @@ impl Voting {
                 open.admissions.drafter = Some(from);
             }
             open.draft.add(part);
+            open.timeline.mark(Stage::Draft, cx.net.now);
             cx.ticks.by(cx.net.now);
         }
     }

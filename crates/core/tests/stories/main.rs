@@ -64,6 +64,7 @@ mod snapshots;
 mod sources;
 mod spans;
 mod splits;
+mod stages;
 mod steps;
 mod surrounded;
 mod tentative;

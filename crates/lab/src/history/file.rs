@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallRecord, History, Millis, Payload, Plan, Runner, Seen, Stream, hash};
 
-const MAGIC: &[u8] = b"murmuration history 8\n";
+const MAGIC: &[u8] = b"murmuration history 9\n";
 /// A page starts at each event whose call's number is a multiple of this.
 const PAGE_CALLS: u32 = 512;
 /// How many machines keep each page, so that it survives the loss of all but one of them.

@@ -86,6 +86,7 @@ impl History {
         ensure!(part.runner.start_unix_us == self.runner.start_unix_us, "these runs began apart");
         ensure!(part.runner.regions == self.runner.regions, "these runs had different --hosts");
         self.runner.usage.extend(part.runner.usage);
+        self.runner.timings.merge(&part.runner.timings);
         self.calls.extend(part.calls);
         self.complete &= part.complete;
         self.runner.clock_error = self.runner.clock_error.max(part.runner.clock_error);

@@ -10,6 +10,7 @@ mod merge;
 mod outage;
 mod placement;
 mod recorder;
+mod timings;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use outage::Outage;
 pub use recorder::{Batch, ClientNews, Observation, Recorder, What};
+pub use timings::{Counts, Timings, Waits};
 pub use usage::{Offset, Usage};
 
 use crate::link::OtherTally;
@@ -83,6 +85,8 @@ pub struct Runner {
     pub start_unix_us: Option<u64>,
     /// What a swarm cost each machine.
     pub usage: Vec<Usage>,
+    /// Where the time went, as its peers say.
+    pub timings: Timings,
 }
 
 /// A delivered event.

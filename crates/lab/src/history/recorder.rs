@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position};
+use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position, Stages};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -84,6 +84,8 @@ pub enum What {
     },
     /// Something happened to the client of the sample with this number.
     Client(u32, ClientNews),
+    /// What the peer has measured of its rounds in the last second.
+    Timed(Stages),
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -184,6 +186,14 @@ impl Recorder {
                 stream.served.push(Served { at: millis(at + delay), position: position.0 as u32 })
             }
             What::Client(client, news) => self.on_client((peer, client), at, news),
+            What::Timed(stages) => {
+                let load = &self.history.plan.load;
+                // The last calls' rounds end after the load does.
+                if (load.start..load.end + 2 * SECOND).contains(&at) {
+                    let second = ((at - load.start) / SECOND) as u32;
+                    self.history.runner.timings.record(peer, second, &stages);
+                }
+            }
             What::Seated(councils) => self.sittings.push((at, councils)),
             What::Recovered { .. } | What::Repaired { .. } => {}
             What::Evicted => stream.entries.push(Entry::Evicted(now)),

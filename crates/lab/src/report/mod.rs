@@ -1,6 +1,7 @@
 //! What the checker found: as JSON, as a summary for the terminal, and as a page with plots.
 
 mod html;
+mod stages;
 mod summary;
 mod violations;
 
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use stages::{Spread, StageTable};
 pub(crate) use summary::shown;
 pub use violations::{Breach, Violations};
 
@@ -50,6 +52,8 @@ pub struct Report {
     pub groups: Vec<Group>,
     /// How many rounds were contested and events stamped again, where the runner knows it.
     pub contention: Option<Contention>,
+    /// How long each stage of a round took, and why rounds were slow, over the whole load.
+    pub stages: StageTable,
     /// Sums of what the peers and their transports counted, where the runner knows them.
     pub counters: BTreeMap<String, u64>,
     /// A hash of every output of a simulation's peers. A change that only moves code leaves it as it was.
@@ -148,6 +152,7 @@ impl Report {
             conditions,
             groups: Vec::new(),
             contention: None,
+            stages: StageTable::of(&history.runner.timings),
             counters: BTreeMap::new(),
             digest: None,
             notes,

@@ -166,6 +166,7 @@ impl fmt::Display for Report {
                  given {given_kbit_s:.0} kbit/s, at most {percent:.1}% of a line"
             )?;
         }
+        write!(f, "{}", self.stages)?;
         let counted = self.counters.iter().filter(|(_, count)| **count > 0);
         let counted: Vec<_> = counted.map(|(name, count)| format!("{name} {count}")).collect();
         for line in counted.chunks(3) {

@@ -15,8 +15,9 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Phase, Position, Post, Receipt};
+use murmuration_core::{Phase, Position, Post, Receipt, Stages};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use super::lines::{Item, Lines};
@@ -94,16 +95,23 @@ impl Api {
 
     /// Asks how the peer is. A paused one answers when it wakes.
     pub async fn status(&self) -> anyhow::Result<Status> {
-        let request = self.request(Method::GET, "status").body(Full::default())?;
+        self.get("status").await
+    }
+
+    /// Asks where its rounds' time has gone.
+    pub async fn stages(&self) -> anyhow::Result<Stages> {
+        self.get("stages").await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        let request = self.request(Method::GET, path).body(Full::default())?;
         let body = self.client.request(request).await?.into_body().collect().await?;
         Ok(serde_json::from_slice(&body.to_bytes())?)
     }
 
     /// Asks for a ticket.
     pub async fn ticket(&self) -> anyhow::Result<String> {
-        let request = self.request(Method::GET, "ticket").body(Full::default())?;
-        let body = self.client.request(request).await?.into_body().collect().await?;
-        let answer: serde_json::Value = serde_json::from_slice(&body.to_bytes())?;
+        let answer: serde_json::Value = self.get("ticket").await?;
         Ok(answer["ticket"].as_str().with_context(|| answer.to_string())?.into())
     }
 

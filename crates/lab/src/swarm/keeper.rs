@@ -129,6 +129,9 @@ impl Keeper {
                         .observe(self.peer, What::Failed("it says that it has diverged".into()));
                 }
                 Happening::Sighting(Sighting::Sample(at, sample)) => self.sampled(at, &sample),
+                Happening::Sighting(Sighting::Timed(at, stages)) => {
+                    self.stage.observe_at(self.peer, at, What::Timed(stages))
+                }
                 Happening::Exited => self.exited().await?,
             }
         }

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use murmuration_cli::Addresses;
-use murmuration_core::{Phase, Position};
+use murmuration_core::{Phase, Position, Stages};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::api::{Api, Status};
 use super::meter::{Sample, process_costs};
+use crate::history::Counts;
 use crate::schedule::Micros;
 
 const READY_POLL: Duration = Duration::from_millis(10);
@@ -26,6 +27,8 @@ pub enum Sighting {
     Diverged,
     /// What it used between the last sample and the one for this time.
     Sample(Micros, Sample),
+    /// What it measured of its rounds in that time.
+    Timed(Micros, Stages),
 }
 
 /// Watches one process until it is dropped.
@@ -83,6 +86,7 @@ async fn watch(
     };
     report.send(Sighting::Ready(position, Box::new(api.clone()))).ok()?;
     let (mut live, mut diverged, mut totals) = (false, false, Sample::default());
+    let mut timed = Stages::default();
     loop {
         let tick = if live {
             Some(ticks.recv().await?)
@@ -101,6 +105,10 @@ async fn watch(
         if let Some((at, now)) = tick.zip(totals_of(pid, &status)) {
             report.send(Sighting::Sample(at, now.since(&totals))).ok()?;
             totals = now;
+            if let Ok(stages) = api.stages().await {
+                report.send(Sighting::Timed(at, stages.since(&timed))).ok()?;
+                timed = stages;
+            }
         }
     }
 }

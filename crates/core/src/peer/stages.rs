@@ -1,0 +1,45 @@
+//! Timing each round as it is applied.
+
+use super::Peer;
+use crate::chain::parcel::ParcelSet;
+use crate::stages::{Lap, Role, Stage, Stages};
+
+/// A round needs about this many of a peer's turns, from its first vote to its delivery.
+const TURNS_PER_ROUND: u32 = 6;
+
+impl Peer {
+    /// Where its rounds' time has gone since it started.
+    pub fn stages(&self) -> &Stages {
+        &self.stopwatch.stages
+    }
+
+    /// Call this as the next round is applied with this set.
+    pub(super) fn time_round(&mut self, set: &ParcelSet, was_contested: bool) {
+        // A newcomer's replay of the past keeps nobody waiting.
+        let is_awaited = !set.parcels().is_empty() && self.membership.has_been_live();
+        let Some(replica) = self.replica.as_ref().filter(|_| is_awaited) else { return };
+        let (open, net, me) = (replica.window().next(), &self.cx.net, self.cx.me);
+        let council = &replica.ledger().term(open.round).council;
+        let role = match open.seat {
+            Some(_) if council.is_large() && council.is_hub(me) => Role::Hub,
+            _ if council.is_feeder(me) => Role::Feeder,
+            Some(_) => Role::Seat,
+            None => Role::Member,
+        };
+        let mut timeline = open.timeline.clone();
+        timeline.mark(Stage::Set, open.pool.completed(set).unwrap_or(net.now));
+        let end = open.ended.unwrap_or_else(|| replica.clock().end_of(open.round));
+        let lap = Lap {
+            round: open.round,
+            role,
+            end: replica.fell_behind().is_none().then_some(end),
+            timeline,
+            was_contested,
+            calls: self.publishing.calls().times_in(set),
+            usual_step: self.cx.timing.farthest.max(net.round) + net.round / 2,
+            margin: net.round * 3 / 2,
+            own_lag: net.cpu_lag.turns(TURNS_PER_ROUND),
+        };
+        self.stopwatch.on_applied(net.now, lap);
+    }
+}
