@@ -67,7 +67,7 @@ pub enum Wait {
     Nothing,
     /// The vote needed a second attempt.
     Contest,
-    /// The hub's draft.
+    /// The hub's draft or, where hubs make none, the last parcels before the prevote.
     Draft,
     /// The certificate of prevotes.
     Prevotes,
@@ -130,8 +130,8 @@ pub(crate) struct Lap {
     pub was_contested: bool,
     /// When each of this peer's calls in it was made, and was signed.
     pub calls: Vec<(Time, Time)>,
-    /// What one of the vote's three steps takes if all is well.
-    pub usual_step: Duration,
+    /// What it takes until a seat prevotes if all is well, and what each of the two votes takes.
+    pub usual: (Duration, Duration),
     /// A round is slow if it takes this much longer than those.
     pub margin: Duration,
     /// What this peer's waits for the processor have added.
@@ -160,16 +160,19 @@ impl Stopwatch {
         let Some((end, proved)) = lap.end.zip(lap.timeline.at(Stage::Proof)) else {
             return (Duration::MAX, Wait::Replay);
         };
-        let late = |from, to: Time, steps| to.since(from).saturating_sub(lap.usual_step * steps);
+        let late = |from, to: Time, usual| to.since(from).saturating_sub(usual);
+        let (first, step) = lap.usual;
         let mut delays = vec![(lap.own_lag, Wait::Processor)];
         match (lap.timeline.at(Stage::Prevote), lap.timeline.at(Stage::Certificate)) {
-            _ if lap.was_contested => delays.push((late(end, proved, 3), Wait::Contest)),
+            _ if lap.was_contested => {
+                delays.push((late(end, proved, first + 2 * step), Wait::Contest))
+            }
             (Some(prevoted), Some(certified)) => delays.extend([
-                (late(end, prevoted, 1), Wait::Draft),
-                (late(prevoted, certified, 1), Wait::Prevotes),
-                (late(certified, proved, 1), Wait::Precommits),
+                (late(end, prevoted, first), Wait::Draft),
+                (late(prevoted, certified, step), Wait::Prevotes),
+                (late(certified, proved, step), Wait::Precommits),
             ]),
-            _ => delays.push((late(end, proved, 3), Wait::Proof)),
+            _ => delays.push((late(end, proved, first + 2 * step), Wait::Proof)),
         }
         let whole = lap.timeline.at(Stage::Set).map_or(proved, |it| it.max(proved));
         let (turn, earlier) = self.previous.unwrap_or((whole, Wait::Set));
@@ -184,7 +187,8 @@ impl Stopwatch {
             use Stage::*;
             lap.timeline.mark(Synced, now);
             let for_disk = now.since(lap.timeline.at(Applied).unwrap_or(now));
-            let is_slow = lap.end.is_none_or(|end| now > end + 3 * lap.usual_step + lap.margin);
+            let allowed = lap.usual.0 + 2 * lap.usual.1 + lap.margin;
+            let is_slow = lap.end.is_none_or(|end| now > end + allowed);
             let wait = if is_slow { delay.max((for_disk, Wait::Disk)).1 } else { Wait::Nothing };
             *self.stages.waits.entry(lap.role).or_default().entry(wait).or_default() += 1;
             let Some(end) = lap.end else { continue };

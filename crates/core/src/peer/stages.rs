@@ -29,6 +29,8 @@ impl Peer {
         let mut timeline = open.timeline.clone();
         timeline.mark(Stage::Set, open.pool.completed(set).unwrap_or(net.now));
         let end = open.ended.unwrap_or_else(|| replica.clock().end_of(open.round));
+        let step = self.cx.timing.farthest.max(net.round) + net.round / 2;
+        let first = if council.has_ingress() { step } else { self.cx.timing.stable_age };
         let lap = Lap {
             round: open.round,
             role,
@@ -36,7 +38,7 @@ impl Peer {
             timeline,
             was_contested,
             calls: self.publishing.calls().times_in(set),
-            usual_step: self.cx.timing.farthest.max(net.round) + net.round / 2,
+            usual: (first, step),
             margin: net.round * 3 / 2,
             own_lag: net.cpu_lag.turns(TURNS_PER_ROUND),
         };
