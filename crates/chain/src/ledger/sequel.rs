@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Ledger, MILESTONE_ROUNDS};
+use super::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS, MILESTONE_ROUNDS};
 use crate::change::Slot;
 use crate::small_councils::SmallCouncils;
 use crate::types::{Contact, Hash, PeerId, Position, Round, Scheme, VoteKey, World};
@@ -23,6 +23,15 @@ pub struct Ending {
 }
 
 impl Ledger {
+    /// The last position of the world that this one goes on from, if its checkpoints still show that. The second of
+    /// them is then later than a world's own can be, or comes early with nothing published.
+    pub fn inherited(&self) -> Option<Position> {
+        let second =
+            self.checkpoints().nth(1).filter(|_| self.checkpoints.len() < MAX_CHECKPOINTS)?;
+        let is_early = second.round.0 < CHECKPOINT_ROUNDS && self.bytes == 0;
+        (is_early || second.round.0 > CHECKPOINT_ROUNDS).then_some(second.position)
+    }
+
     /// The first checkpoint that anyone keeps of a world which goes on from `ending` with only its `founder`. The
     /// next round announces that the others have left.
     pub fn sequel(

@@ -359,7 +359,10 @@ impl Outbox {
                 it.terms.follows == follows || names.any(|name| Some(name) == it.terms.follows)
             });
             bytes += CALL_BYTES + entry.post.payload.len();
-            if bytes > ROOM_BYTES.0 || (!is_signed && chain.contains(&key)) {
+            // Earlier rules can deliver a key twice, or out of its turn.
+            let is_unsafe =
+                matches!(key, Key::Chosen(_)) && self.ledger_version < LedgerVersion::V2;
+            if bytes > ROOM_BYTES.0 || is_unsafe || (!is_signed && chain.contains(&key)) {
                 break;
             } else if !is_signed && entry.doom.is_none() && !entry.calls.is_empty() {
                 let terms = Terms { history, key, follows, from: self.head, until };
@@ -432,8 +435,7 @@ impl Outbox {
         entry.is_new |= entry.is_undelivered && self.alone_from <= Some(head);
         entry.is_only_use |= self.keys.note_call(entry.key, head);
         entry.valid_until = entry.valid_until.max(Some((terms.history, terms.until)));
-        let has_aliases = self.ledger_version >= LedgerVersion::V2;
-        entry.alias = terms.alias().filter(|_| has_aliases).unwrap_or(entry.key);
+        entry.alias = terms.alias().unwrap_or(entry.key);
         entry.signed_at = entry.signed_at.min(head);
         // What it saw further on may have been of another run.
         (entry.signed, self.seen) = (Some((event, None)), self.position);

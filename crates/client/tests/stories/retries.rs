@@ -185,9 +185,15 @@ fn a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_man
 }
 
 #[test]
-#[should_panic(expected = "a retry within ten minutes made 2 events")]
-fn known_issue_in_ledger_version_1_a_retry_from_another_visit_makes_a_second_event() {
-    retry_after_many_keys(Town::in_version_1());
+fn in_ledger_version_1_a_call_with_a_key_makes_no_event_and_ends_as_unknown() {
+    let mut town = Town::in_version_1();
+    let player = town.join(town.config(Start::Recent));
+    let tickets = [None, Some(&b"key"[..])]
+        .map(|key| town.players[player].client.publish(town.now, "once".into(), key).unwrap());
+    town.run(35.0);
+    let [plain, keyed] = tickets.map(|it| town.players[player].answers[&it]);
+    assert!(matches!((plain, keyed), (Some(Ok(_)), None)), "{plain:?}, {keyed:?}");
+    assert_eq!(town.houses[0].events.len(), 1);
 }
 
 fn retry_after_many_keys(mut town: Town) {
@@ -220,12 +226,6 @@ fn no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_sa
     share_a_key_between_tabs(Town::of(1));
 }
 
-#[test]
-#[should_panic(expected = "the last call has overtaken the first")]
-fn known_issue_in_ledger_version_1_a_second_tab_lets_a_call_overtake_another() {
-    share_a_key_between_tabs(Town::in_version_1());
-}
-
 fn share_a_key_between_tabs(mut town: Town) {
     let config = town.config(Start::Recent);
     let tabs = [town.join(config.clone()), town.join(config)];
@@ -247,12 +247,6 @@ fn share_a_key_between_tabs(mut town: Town) {
 #[test]
 fn a_retry_at_a_later_visit_gets_the_first_place() {
     retry_at_a_later_visit(Town::of(1));
-}
-
-#[test]
-#[should_panic(expected = "the retry has another place")]
-fn known_issue_in_ledger_version_1_a_retry_at_a_later_visit_gets_another_place() {
-    retry_at_a_later_visit(Town::in_version_1());
 }
 
 fn retry_at_a_later_visit(mut town: Town) {

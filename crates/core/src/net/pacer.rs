@@ -14,6 +14,8 @@ use crate::wire::{Frame, Message};
 /// modem queues about 100 ms.
 pub(crate) const RELAY_BACKLOG: Duration = Duration::from_millis(40);
 pub(crate) const ANSWER_BACKLOG: Duration = Duration::from_millis(70);
+/// Bulk can keep the backlog at the one before, so errands are answered up to twice that.
+pub(crate) const ERRAND_BACKLOG: Duration = Duration::from_millis(140);
 /// A link that asks for unusually much is answered only up to this one.
 pub(crate) const SPARE_BACKLOG: Duration = Duration::from_millis(15);
 /// The most that the modem is given ahead of the line: half of the shortest queue that we serve.

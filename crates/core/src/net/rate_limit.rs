@@ -21,8 +21,12 @@ const MOST_DEBT: Duration = Duration::from_secs(3);
 const SPARE_DEBTS: usize = 256;
 
 pub(crate) struct RateLimits {
-    /// For all that it asks for but history. A listener may need the whole stream from one source.
+    /// For the parcels that it asks for. A listener may need the whole stream from one source.
     pub requests: RateLimit,
+    /// For the proofs, certificates and lists with which it follows the rounds.
+    pub proofs: RateLimit,
+    /// For the rare, small requests by which it finds the world, joins it and is counted. No bulk can use this up.
+    pub errands: RateLimit,
     /// For history, which must reach a peer that is so far behind that its other requests are refused.
     pub history: RateLimit,
     /// For the parcels that it gets even when the uplink is busy. Few listeners need more.
@@ -83,14 +87,30 @@ impl RateLimits {
         let rate_limit = |streams| RateLimit { streams, bytes_per_s: 0.0, debts: Debts::default() };
         let (requests, urgent, pushes) = (rate_limit(1.5), rate_limit(0.5), rate_limit(3.0));
         let (replies, heartbeats, forgeries, stragglers) = Default::default();
-        let history = rate_limit(1.5);
-        Self { requests, history, urgent, pushes, replies, heartbeats, forgeries, stragglers }
+        let (history, proofs, errands) = (rate_limit(1.5), rate_limit(0.5), rate_limit(0.0));
+        Self {
+            requests,
+            proofs,
+            errands,
+            history,
+            urgent,
+            pushes,
+            replies,
+            heartbeats,
+            forgeries,
+            stragglers,
+        }
     }
 
     pub fn review(&mut self, net: &Net, stream_bytes_per_s: f64) {
-        for rate_limit in
-            [&mut self.requests, &mut self.history, &mut self.urgent, &mut self.pushes]
-        {
+        for rate_limit in [
+            &mut self.requests,
+            &mut self.proofs,
+            &mut self.errands,
+            &mut self.history,
+            &mut self.urgent,
+            &mut self.pushes,
+        ] {
             rate_limit.bytes_per_s = (rate_limit.streams * stream_bytes_per_s)
                 .min(MOST_SHARE * net.uplink.bytes_per_s());
             rate_limit.debts.review(net.now);
@@ -105,7 +125,7 @@ impl RateLimits {
     /// Allows more until the next review, since the world has held and now publishes what waited. The stream then
     /// outruns its measure, and a listener that is cut off for asking too much would split the vote (journal 1420).
     pub fn allow_for_backlog(&mut self, net: &Net) {
-        for rate_limit in [&mut self.requests, &mut self.pushes] {
+        for rate_limit in [&mut self.requests, &mut self.proofs, &mut self.pushes] {
             rate_limit.bytes_per_s = GIVEN_SHARE * net.uplink.bytes_per_s();
         }
     }

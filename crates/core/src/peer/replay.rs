@@ -26,7 +26,7 @@ impl Peer {
 
     /// Moves a replay along, and delivers what it has proved.
     pub(super) fn replay(&mut self) {
-        if !self.catchup.is_busy() {
+        if !self.catchup.is_busy() || self.lacks_root() {
             return;
         }
         self.catchup.fetch(&mut self.cx.net, self.replica.as_ref().map(|it| &**it.ledger()));
@@ -43,7 +43,7 @@ impl Peer {
                 (&self.cx.shared, self.cx.newest),
             );
             own.into_iter()
-                .for_each(|it| self.restart.review_held_rounds(&self.cx.net, it, &self.catchup));
+                .for_each(|it| self.restart.review_held_rounds(&mut self.cx, it, &self.catchup));
             match progress {
                 None => break,
                 Some(Progress::Held) => continue,

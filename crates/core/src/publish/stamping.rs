@@ -86,7 +86,11 @@ impl Publishing {
     }
 
     pub fn restore_keys(&mut self, checkpoint: &Checkpoint) {
-        self.publisher.keys.restore(&checkpoint.keys, checkpoint.sequences());
+        let keys = &mut self.publisher.keys;
+        keys.restore(&checkpoint.keys, checkpoint.sequences());
+        // No key outlasts a migration, and an earlier release did not note that.
+        let inherited = checkpoint.ledger.inherited().unwrap_or_default();
+        keys.saved.complete_after = keys.saved.complete_after.max(inherited);
     }
 
     /// The peer skips from a position to this ledger, which has the keys that are still honoured.

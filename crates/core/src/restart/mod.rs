@@ -103,8 +103,11 @@ impl Restart {
             self.vote_count.recover(note);
             match note {
                 NoteKind::Abdication(word) => self.abdication = Some(*word),
+                &&NoteKind::Proved(history, through) => {
+                    self.held = Some(HeldRounds { history, through })
+                }
                 // The user vouches for the log.
-                NoteKind::Copied(false) => self.abdication = None,
+                NoteKind::Copied(false) => (self.abdication, self.held) = (None, None),
                 _ => {}
             }
         }

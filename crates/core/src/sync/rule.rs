@@ -41,6 +41,8 @@ pub(crate) struct Standing {
     /// Its contacts are members that it noted before it lost its log, so nobody chose the first.
     pub has_noted_contacts: bool,
     pub has_lost_its_log: bool,
+    /// Its world file is from before the founding, so one contact could pass off any history.
+    pub doubts_lone_contact: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -216,3 +216,24 @@ fn greeting_a_crowd_of_strangers_does_not_keep_the_only_seat_from_serving_its_gu
     }
     assert_eq!((village.story(1), village.phase(1)), (vec!["a trade".into()], Phase::Live));
 }
+
+/// A newcomer on a slow line asks for all that it lacks again and again.
+#[test]
+fn a_newcomer_that_is_over_its_limit_for_parcels_is_let_in() {
+    use murmuration_core::wire::{Frame, ParcelId, Slot};
+
+    let mut village = Village::of(1);
+    let newcomer = village.add(0);
+    for _ in 0..200 {
+        _ = village.publish(0, vec![0; 1000]);
+        village.run(0.1);
+        let round = crate::forgery::round_under_way(&mut village, 0);
+        for round in [round - 2, round - 1] {
+            let names = vec![ParcelId { slot: Slot(0), index: 0 }; 200];
+            crate::forgery::tell(&mut village, newcomer, 0, &Frame::Want(round, names));
+        }
+    }
+    let status = village.with(0, |peer, now| peer.status(now));
+    assert!(status.counters.dropped_over_limit > 100, "the story has lost its point");
+    assert_eq!(status.members, 2);
+}

@@ -74,6 +74,8 @@ fn story_from(liar: usize, file_names_the_founding: bool) -> Vec<String> {
     let newcomer = village.add(liar);
     if file_names_the_founding {
         village.with(newcomer, |peer, _| peer.expect_founding(founding, Some(identity(HOST).id())));
+    } else {
+        village.with(newcomer, |peer, _| peer.doubt_lone_contact());
     }
     village.cut.extend((0..4).filter(|&it| it != liar).map(|from| (from, newcomer)));
     village.run(20.0);
@@ -88,8 +90,7 @@ fn known_issue_a_founder_that_is_a_newcomers_only_contact_can_give_it_a_made_up_
 }
 
 #[test]
-#[should_panic(expected = "it delivers a made-up history")]
-fn known_issue_any_lone_contact_can_mislead_a_newcomer_whose_file_is_from_before_the_founding() {
+fn no_lone_contact_can_mislead_a_newcomer_whose_file_is_from_before_the_founding() {
     assert!(story_from(BOB, false).is_empty(), "it delivers a made-up history");
 }
 

@@ -209,6 +209,27 @@ fn an_empty_disk_finds_its_keys_before_the_checkpoint_that_it_was_given() {
 }
 
 #[test]
+fn a_call_that_is_retried_all_through_the_replay_of_an_empty_disk_is_answered() {
+    let mut village = Village::of(3);
+    for step in 0..26 {
+        village.call(format!("key {step}").leak()).unwrap();
+        village.grow(40);
+        village.run(25.0);
+    }
+    village.swap_disk(CALLER, Vec::new());
+    village.trust_the_newest_checkpoint();
+    village.lasting_contacts = vec![0];
+    village.start(CALLER, 0);
+    while village.phase(CALLER) != Phase::Live {
+        village.with(CALLER, |it, now| it.broadcast(now, "new".into(), Some(b"new"))).unwrap();
+        village.run(0.05);
+    }
+    assert!(village.has_skipped());
+    village.run(2.0);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+}
+
+#[test]
 fn a_retry_never_becomes_a_new_event_by_outlasting_its_key() {
     let (mut village, _) = three_calls_and_an_empty_disk();
     village.drop_history();

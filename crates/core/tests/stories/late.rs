@@ -167,8 +167,7 @@ fn known_issue_an_event_that_is_relayed_after_its_round_has_left_the_log_gets_no
 
 /// Nor is anything left by which to tell it from one that is late.
 #[test]
-#[should_panic(expected = "a false gap")]
-fn known_issue_a_publishers_copy_of_an_event_whose_round_has_left_the_log_gets_a_gap() {
+fn a_publishers_copy_of_an_event_whose_round_has_left_the_log_gets_no_gap() {
     let mut village = Village::of(3);
     let parcel = intercept(&mut village, BOB, "in time");
     [HOST, CAT].into_iter().for_each(|to| tell(&mut village, BOB, to, &Frame::Ball(0, &parcel)));

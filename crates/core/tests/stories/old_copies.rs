@@ -10,6 +10,7 @@ use murmuration_core::{
 };
 
 use crate::forgery::tell;
+use crate::owner::recover;
 use crate::village::{House, Village, identity};
 
 fn status(village: &mut Village, index: usize) -> Status {
@@ -1158,22 +1159,42 @@ fn nor_the_rest_of_those_once_they_have_fetched_the_first_again() {
     village.assert_one_world(9..22);
 }
 
-/// To the nine, this is a liar that alone had a proof, and has shown it once. They stop if it was not.
+/// To the nine, this may be a liar that alone had a proof, and has shown it once.
 #[test]
-fn rounds_that_nobody_serves_again_hold_rebooted_seats_for_half_a_minute_at_most() {
+fn rounds_that_nobody_serves_again_hold_rebooted_seats_until_somebody_does() {
     let mut village = nine_whose_only_witness_denies_their_rounds();
     village.run(2.5);
+    let head = status(&mut village, 0).round;
     village.isolate(&Vec::from_iter(0..9));
-    village.run(25.0);
-    assert_eq!(village.phase(0), Phase::Holding);
-    village.run(15.0);
-    assert!(village.accepts(0, "in its place"), "it is held for ever");
+    for is_rebooted_again in [false, true] {
+        for index in (0..9).filter(|_| is_rebooted_again) {
+            village.cut_power(index);
+            village.start(index, 0);
+        }
+        village.run(120.0);
+        for index in 0..9 {
+            let Status { round, phase, cause, .. } = status(&mut village, index);
+            assert_eq!((round, phase, cause), (head, Phase::Holding, Cause::FolderIsBehind));
+        }
+    }
     village.cut.clear();
-    village.run(10.0);
-    assert!((0..9).all(|index| village.phase(index) == Phase::Diverged), "two worlds go on");
+    village.run(60.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    assert!((0..9).all(|index| village.story(index) == ["accepted"]));
+    village.assert_one_world(0..22);
 }
 
-/// Their machines are suspended for longer than a round that was dropped is heeded.
+#[test]
+fn or_until_the_owner_recovers_the_world() {
+    let mut village = nine_whose_only_witness_denies_their_rounds();
+    village.run(2.5);
+    (9..22).for_each(|index| village.cut_power(index));
+    village.run(40.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    recover(&mut village, 0);
+    assert!(village.accepts(0, "in its place"), "it is held for ever");
+}
+
 #[test]
 fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wake() {
     let mut village = nine_with_old_disks();
@@ -1196,10 +1217,8 @@ fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wa
     village.assert_one_world(0..22);
 }
 
-/// A little of each pause counts toward the half minute.
 #[test]
-#[should_panic(expected = "they have sealed those rounds anew")]
-fn known_issue_seats_that_are_paused_again_and_again_seal_their_rounds_anew() {
+fn seats_that_are_paused_again_and_again_do_not_seal_their_rounds_anew() {
     let mut village = nine_whose_only_witness_denies_their_rounds();
     village.run(2.5);
     let head = status(&mut village, 0).round;
@@ -1214,7 +1233,6 @@ fn known_issue_seats_that_are_paused_again_and_again_seal_their_rounds_anew() {
     assert_eq!(status(&mut village, 0).round, head, "they have sealed those rounds anew");
 }
 
-/// The pause must not use up the half minute in which they can fetch the rounds again.
 #[test]
 fn seats_that_drop_their_rounds_after_a_pause_do_not_seal_them_anew() {
     let mut village = nine_whose_only_witness_denies_their_rounds();
@@ -1433,10 +1451,8 @@ fn nor_to_one_in_which_its_council_had_ended_by_then() {
     assert_guest_of_a_fork_does_not_skip(1.0, 1, 0.0);
 }
 
-/// A checkpoint has no hash of the rounds between checkpoints, and no log has those rounds.
 #[test]
-#[should_panic(expected = "it has had events of two histories")]
-fn known_issue_a_guest_of_a_short_fork_skips_into_the_true_history_unawares() {
+fn nor_to_one_with_another_event_at_its_own_last_position() {
     assert_guest_of_a_fork_does_not_skip(1.0, 1, 60.0);
 }
 

@@ -1,7 +1,7 @@
 //! Worlds that move from one version of the ledger to the next while they run.
 
 use murmuration_core::wire::Line;
-use murmuration_core::{Cause, Gap, LedgerVersion, MAX_PAYLOAD_BYTES};
+use murmuration_core::{Cause, Gap, LedgerVersion, MAX_PAYLOAD_BYTES, Peer};
 
 use crate::village::Village;
 
@@ -97,5 +97,24 @@ fn an_old_peer_that_comes_later_is_told_whether_it_replays_or_takes_a_checkpoint
         assert!(is_too_old(&mut village, index), "peer {index}");
         assert!(village.story(index).is_empty());
         assert!(!village.houses[index].gaps.iter().any(|it| matches!(it, Gap::Lost { .. })));
+    }
+}
+
+#[test]
+fn a_leave_that_moves_the_world_on_still_ends_cleanly() {
+    for (size, old) in [(2, 1), (3, 1), (4, 1), (6, 2)] {
+        let mut village = Village::of(size);
+        for index in old..size {
+            update(&mut village, index);
+            village.settle();
+        }
+        village.run(20.0);
+        assert_eq!(version(&mut village, 0), LedgerVersion::NEWEST);
+        village.with(0, Peer::leave);
+        village.run(20.0);
+        assert!(village.houses[0].left && village.houses[0].off_roster, "of {size}");
+        assert_eq!(version(&mut village, old), LedgerVersion::NEXT);
+        village.run(20.0);
+        assert!(village.accepts(old, "on we go"));
     }
 }

@@ -132,11 +132,7 @@ impl Server {
         match request {
             Message::AskList(round, digest, salt) => {
                 if let Some(set) = replica.window().set(round, digest)
-                    && cx.rate_limits.requests.grant(
-                        net,
-                        to,
-                        LIST_ENTRY_BYTES * set.parcels().len(),
-                    )
+                    && cx.rate_limits.proofs.grant(net, to, LIST_ENTRY_BYTES * set.parcels().len())
                 {
                     let entries = set.entries(salt);
                     net.send_messages(
