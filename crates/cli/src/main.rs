@@ -88,12 +88,22 @@ fn main() -> ExitCode {
         Err(error) => return fail(&error, false),
     };
     let json = program.json;
+    let is_peer = matches!(program.command, Command::Run(_) | Command::Host(_) | Command::Join(_));
     // This thread is the peer's. The disk and the API have their own.
     let runtime = murmuration::runtime().expect("a process can always make its first runtime");
     let outcome = runtime.block_on(execute(program.command, Output { json }));
     // A read of standard input cannot be cancelled, so it is not waited for.
     runtime.shutdown_background();
-    outcome.map_or_else(|error| fail(&error, json), |()| ExitCode::SUCCESS)
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        // It has caught the signals that would end a wait for its terminal.
+        Err(error) if is_peer => {
+            murmuration::logging::later(move || _ = fail(&error, json));
+            murmuration::logging::flush();
+            ExitCode::FAILURE
+        }
+        Err(error) => fail(&error, json),
+    }
 }
 
 fn parse() -> anyhow::Result<Program> {

@@ -164,6 +164,8 @@ impl Coded for LogError {
             Self::Io(error) => error.code(),
             Self::Damaged { .. }
             | Self::OldHistoryDamaged { .. }
+            | Self::CheckpointDamaged { .. }
+            | Self::Unlinked { .. }
             | Self::Shortened { .. }
             | Self::OtherPeer { .. } => ErrorCode::LogDamaged,
             Self::Stamp(error) => error.code(),

@@ -84,6 +84,24 @@ pub enum LogError {
         /// The last segment that will be set aside.
         through: u64,
     },
+    /// Only a check reports this. The peer mends it, and goes on.
+    #[error(
+        "the checkpoint in segment {segment} of the log is damaged; start the peer, which mends it from its spare copy"
+    )]
+    CheckpointDamaged {
+        /// The segment's number, which is also its file name.
+        segment: u64,
+    },
+    /// Segments of log format 7 do not name their forerunners, and their records show nothing across a hole.
+    #[error(
+        "nothing shows that segment {segment} of the log, which has format 7, is of the same run as the earlier ones; \
+         if no files of another backup were ever copied into this folder, trust it for one start; \
+         otherwise move the earlier segments away"
+    )]
+    Unlinked {
+        /// The segment's number, which is also its file name.
+        segment: u64,
+    },
     /// The log ends before the point to which its stamp says that it was synced.
     #[error(
         "the log is damaged or is an old copy: it ends in segment {segment} at byte {offset}, and more had been synced; \

@@ -51,6 +51,12 @@ pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile
     WorldFile::new(world, invite)
 }
 
+/// The same file, which names its founder and not the founding.
+pub fn founded_by(mut file: WorldFile, founder: Option<PeerId>) -> WorldFile {
+    file.founder = founder;
+    file
+}
+
 /// Gives a new data directory the key with this seed, and the vote key that follows from it.
 ///
 /// It does not lock the directory. A process that the caller forked meanwhile would inherit the

@@ -39,6 +39,8 @@ pub mod forks;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
+#[doc(hidden)]
+pub mod logging;
 mod migrate;
 mod net;
 mod next_run;

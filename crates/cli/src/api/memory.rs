@@ -1,10 +1,12 @@
-//! The one bound on what the API's clients can make the daemon hold: 768 MiB, in four shares.
+//! The one bound on what the API's clients can make the daemon hold: 1,280 MiB, in six shares.
 //!
 //! | Share | MiB | Past it |
 //! |---|---|---|
 //! | 8,192 connections, each with its buffers and one small request | 352 | A connection waits |
 //! | Larger requests that end by themselves, such as batches | 64 | A request waits, unread |
-//! | What lasts as long as a client likes: streams, sockets, showdowns and snapshots | 320 | 429 |
+//! | What lasts as long as a client likes: streams, sockets and showdowns | 320 | 429 |
+//! | The game's one snapshot that is being stored | 256 | The next waits, unread |
+//! | Snapshots that are being [downloaded](super::downloads) | 256 | Some are broken off, or else 429 |
 //! | What all streams share: encoded lines, and what was read ahead | 32 | The oldest is dropped |
 //!
 //! A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
@@ -12,14 +14,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use murmuration::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::ApiError;
+use super::guard::IsReader;
+use super::{ApiError, Shared};
 
 const PASSING_BYTES: usize = 64 << 20;
-/// The largest snapshot and 680 streams, or 3,400 streams.
+/// 3,400 streams.
 const LASTING_BYTES: usize = 320 << 20;
+/// The part of that which spectators leave to the game: five WebSockets, or 170 streams.
+const RESERVE_BYTES: usize = 16 << 20;
 /// A request that takes no more than this is within its connection's share, so it waits for no other.
 const SMALL_BYTES: usize = 20 << 10;
 
@@ -48,12 +56,25 @@ impl Memory {
 
     /// Takes room for as long as a client likes.
     pub fn lasting(&self, bytes: usize) -> Result<Room, ApiError> {
-        let permit = self.lasting.clone().try_acquire_many_owned(bytes as u32).map_err(|_| {
-            let message = "this peer's memory for streams and snapshots is used up; close some";
-            ApiError::busy(message, Duration::from_secs(1))
-        })?;
-        Ok(Room(Some(permit)))
+        let permit = self.lasting.clone().try_acquire_many_owned(bytes as u32);
+        Ok(Room(Some(permit.map_err(|_| used_up())?)))
     }
+}
+
+fn used_up() -> ApiError {
+    ApiError::busy("this peer's memory for streams is used up; close some", Duration::from_secs(1))
+}
+
+/// Refuses a spectator's stream that would take from the game's reserve.
+pub(super) async fn leave_room_for_the_game(
+    State(api): Shared,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_refused = request.extensions().get::<IsReader>().is_some()
+        && request.uri().path() == "/v1/events"
+        && api.memory.lasting.available_permits() < RESERVE_BYTES;
+    if is_refused { used_up().into_response() } else { next.run(request).await }
 }
 
 impl Room {

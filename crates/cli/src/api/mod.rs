@@ -2,6 +2,7 @@
 
 mod cursor_file;
 mod cursors;
+mod downloads;
 mod error;
 mod fanout;
 mod game;
@@ -22,14 +23,14 @@ mod socket;
 mod status;
 mod stream;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
-use murmuration::{Bytes, Node};
+use murmuration::Node;
 
 use self::cursor_file::CursorFile;
 use self::error::ApiError;
@@ -46,7 +47,7 @@ pub(crate) struct Api {
     cursors: CursorFile,
     socket_slots: Arc<tokio::sync::Semaphore>,
     snapshot_upload: tokio::sync::Mutex<()>,
-    snapshot_downloads: [tokio::sync::Mutex<Weak<Bytes>>; 2],
+    downloads: downloads::Downloads,
     memory: Memory,
     fanout: Fanout,
     followers: game::Followers,
@@ -73,7 +74,7 @@ impl Api {
             cursors,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),
-            snapshot_downloads: Default::default(),
+            downloads: Default::default(),
             memory: Memory::new(),
             fanout: Fanout::new(),
             followers: Default::default(),
@@ -122,6 +123,7 @@ impl Api {
                 let message = "this path takes other methods; see /openapi.yaml";
                 ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
             })
+            .layer(middleware::from_fn_with_state(self.clone(), memory::leave_room_for_the_game))
             .layer(middleware::from_fn_with_state(self.guard.clone(), guard::require_token))
             .layer(self.guard.cors())
             .layer(middleware::from_fn_with_state(self.guard.clone(), guard::refuse_hostile_pages))

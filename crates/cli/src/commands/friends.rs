@@ -116,15 +116,15 @@ impl Host {
                  They dial {address}, by UDP or TCP. --gateway=false turns that off.\n"
             )
         });
-        let printed = output.print(
-            &json!({ "ticket": ticket, "link": link, "reach": reach, "reach_reason": reach.to_string(), "data": data.to_string_lossy() }),
-            format_args!(
+        announce(
+            output,
+            json!({ "ticket": ticket, "link": link, "reach": reach, "reach_reason": reach.to_string(), "data": data.to_string_lossy() }),
+            format!(
                 "{who}\n\n  murmuration join {ticket}\n\n{clients}This peer uses UDP port {}: {reach}.\n{}",
                 node.local_addr().port(),
                 next_steps(data)
             ),
         );
-        go_on_regardless(printed);
         daemon.serve(node, Router::new()).await
     }
 }
@@ -147,9 +147,7 @@ impl Join {
         let options =
             ticket.map_or_else(|| Options::resume(data), |it| Options::join(&it, data))?;
         let node = Node::spawn(self.peer.apply(options)?).await?;
-        go_on_regardless(
-            output.print(&json!({ "data": data.to_string_lossy() }), next_steps(data)),
-        );
+        announce(output, json!({ "data": data.to_string_lossy() }), next_steps(data));
         daemon.serve(node, Router::new()).await
     }
 }
@@ -160,11 +158,13 @@ fn page(text: &str) -> Result<String, &'static str> {
     is_url.then(|| text.into()).ok_or("expected a URL like https://game.example/play, with no #")
 }
 
-/// The world may need this peer's seat, and `status` can print the same later.
-fn go_on_regardless(printed: std::io::Result<()>) {
-    if let Err(error) = printed {
-        tracing::warn!(%error, "cannot write to standard output");
-    }
+/// Prints without waiting or failing. The world may need this peer's seat, and `status` can print the same later.
+fn announce(output: Output, value: serde_json::Value, text: String) {
+    std::thread::spawn(move || {
+        if let Err(error) = output.print(&value, text) {
+            tracing::warn!(%error, "cannot write to standard output");
+        }
+    });
 }
 
 fn next_steps(data: &Path) -> String {

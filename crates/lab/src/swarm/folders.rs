@@ -80,15 +80,21 @@ impl Folders {
     }
 
     /// Readies the folders for a new run. The world's keys follow from the seed, so every machine
-    /// writes the same file, and such a world is no secret.
-    pub fn prepare(&self, scenario: &Scenario) -> anyhow::Result<()> {
+    /// writes the same file, and such a world is no secret. The founding marks only the founder's, so the others
+    /// name that `founder`, or a peer with one contact would wait for the mark.
+    pub fn prepare(
+        &self,
+        scenario: &Scenario,
+        founder: Option<murmuration::PeerId>,
+    ) -> anyhow::Result<()> {
         ensure!(
             !self.world().exists() && fs::read_dir(&self.data)?.next().is_none(),
             "--dir or --data was used before; give each run empty folders"
         );
         let key = |purpose| blake3::derive_key(purpose, &scenario.seed.to_le_bytes());
         let world = scenario.world.world(Identity::from_secret(key("swarm owner")).id());
-        Ok(murmuration::lab::world_file(world, key("swarm invite")).save(&self.world())?)
+        let file = murmuration::lab::world_file(world, key("swarm invite"));
+        Ok(murmuration::lab::founded_by(file, founder).save(&self.world())?)
     }
 
     fn share(&self) -> PathBuf {

@@ -209,7 +209,7 @@ impl SwarmArgs {
             take_share(&stage, &layout, UdpSocket::from_std(socket)?, start_unix_us).await?;
             past = scribe.keep_on_disk(&stage.folders.journal(), history)?;
         } else {
-            stage.folders.prepare(&stage.schedule.scenario)?;
+            stage.folders.prepare(&stage.schedule.scenario, None)?;
         }
         let scribe = std::thread::spawn(move || scribe.run(dictations));
 
@@ -288,7 +288,8 @@ async fn take_share(
         }
         let early = start_unix_us.saturating_add_signed(share.offset.ahead_us) > steady_us();
         ensure!(early, "--start-at has passed; leave time for the world to form");
-        stage.folders.prepare(&stage.schedule.scenario)?;
+        let founder = (!layout.is_local(0)).then(|| layout.contact(0).id);
+        stage.folders.prepare(&stage.schedule.scenario, founder)?;
         stage.folders.remember(&share)?;
     }
     stage.meter().measured(share.offset);

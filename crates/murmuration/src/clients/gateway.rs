@@ -176,6 +176,7 @@ impl Bound {
         };
         let thread =
             std::thread::Builder::new().name("murmuration-gateway".into()).spawn(move || {
+                let _relay = crate::logging::relay_thread();
                 runtime.block_on(serve);
                 runtime.shutdown_background();
             });

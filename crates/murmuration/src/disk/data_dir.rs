@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `spare-checkpoint`, `has-game`, `log/` and `snapshots/`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -29,6 +29,7 @@ const EDGE: &str = "log-edge";
 #[doc(hidden)]
 pub const HAS_GAME: &str = "has-game";
 const IDENTITY: &str = "identity";
+const SPARE: &str = "spare-checkpoint";
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
@@ -95,12 +96,32 @@ impl DataDir {
     /// Opens the log on `disk`, which is [`Self::files`] or wraps it.
     pub fn open_log(
         &self,
-        disk: Box<dyn Disk>,
+        mut disk: Box<dyn Disk>,
         retention_bytes: u64,
     ) -> Result<(Log, Vec<Record>), StartError> {
+        if let Some((segment, sound)) = log::find_damage(&mut *disk, &self.spare()) {
+            disk.rewrite(segment, 0, sound).map_err(LogError::from)?;
+            tracing::warn!(
+                segment,
+                "the log's checkpoint was damaged, and is mended from its spare; check the disk"
+            );
+        }
         let (mut log, recovered) = Log::open(disk, self.writer()?, retention_bytes)?;
         log.edge = self.load(EDGE).unwrap_or_default();
         Ok((log, recovered))
+    }
+
+    /// Keeps a second copy of the last checkpoint among these `committed` records, in a world so small that no other
+    /// disk may have it. That is not worth a sync, nor stopping for: the copy has checksums, and each start renews it.
+    pub fn keep_spare(&self, log: &mut Log, committed: &[Record]) {
+        let is_due = |it: &Record| matches!(it, Record::Checkpoint(it) if it.ledger().roster.has_few_voters());
+        if let Some(spare) = committed.iter().any(is_due).then(|| log.spare()).flatten() {
+            let _ = fs::write(self.path.join(SPARE), spare);
+        }
+    }
+
+    fn spare(&self) -> Vec<u8> {
+        fs::read(self.path.join(SPARE)).unwrap_or_default()
     }
 
     /// [Trims](Log::trim) the log, and keeps its edge. That is not worth a sync, nor stopping for: without it, a
@@ -178,6 +199,12 @@ impl DataDir {
                 provenance = Provenance::Copy;
             }
             last_event = stamp.last_event;
+        }
+        if let Some(segment) = log.unlinked
+            && !options.trust_folder
+            && self.doubts()?.trusted_at.is_none()
+        {
+            return Err(LogError::Unlinked { segment }.into());
         }
         // An earlier version kept no such note.
         if log.is_of_earlier_format() {
@@ -312,6 +339,9 @@ pub fn peer_id(data_dir: &Path) -> Result<PeerId, FileError> {
 /// all that its stamp knows to have been synced. The log is not changed.
 pub fn verify_log(data_dir: &Path) -> Result<LogSummary, StartError> {
     let dir = DataDir::existing(data_dir)?;
+    if let Some((segment, _)) = log::find_damage(&mut dir.files(), &dir.spare()) {
+        return Err(LogError::CheckpointDamaged { segment }.into());
+    }
     let has_key = is_present(&data_dir.join(IDENTITY))?;
     let writer = has_key.then(|| dir.writer()).transpose()?;
     let evidence = writer.map(|writer| Evidence::read(data_dir, writer)).transpose()?;

@@ -33,7 +33,7 @@ enum Query {
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
     Timed(oneshot::Sender<bool>),
-    CheckpointChecksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
+    CheckpointChecksum(Position, u32, oneshot::Sender<Option<Result<bool, Stopped>>>),
 }
 
 /// What the disk thread tells the driver. The channel closes once the directory is free.
@@ -65,6 +65,7 @@ impl DiskHandle {
         let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
+            let _relay = crate::logging::relay_thread();
             let outcome = serve(log, &mut dir, snapshot, synced, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
@@ -115,13 +116,14 @@ impl DiskHandle {
         answer
     }
 
-    /// The [checksum of the log's checkpoint](Log::checkpoint_checksum_at) at a position, unless it is closed.
-    pub fn checkpoint_checksum_at(
+    /// Whether the log's checkpoint at a position [has a checksum](Log::is_checkpoints_checksum), unless it is closed.
+    pub fn is_checkpoints_checksum(
         &self,
         position: Position,
-    ) -> Pending<Option<Result<Option<u32>, Stopped>>> {
+        checksum: u32,
+    ) -> Pending<Option<Result<bool, Stopped>>> {
         let (reply, answer) = Pending::new(None);
-        let _ = self.jobs.send(Job::Read(Query::CheckpointChecksum(position, reply)));
+        let _ = self.jobs.send(Job::Read(Query::CheckpointChecksum(position, checksum, reply)));
         answer
     }
 
@@ -177,9 +179,10 @@ fn serve(
             if let Some(listed) = appends.iter().rev().find_map(Record::snapshots) {
                 snapshot = listed.iter().map(|offer| offer.position).max();
             }
-            appends.clear();
             let _ = done.send(Done::Synced(synced));
             dir.trim(&mut log, snapshot)?;
+            dir.keep_spare(&mut log, &appends);
+            appends.clear();
             *lock(stats) = log.stats();
         }
         // One read between commits: appends wait for little, and readers are never starved.
@@ -203,9 +206,9 @@ fn serve(
             Some(Query::Records(read, reply)) => {
                 drop(reply.send(log.look(|log| log.read(read))?.unwrap_or_default()))
             }
-            Some(Query::CheckpointChecksum(position, reply)) => {
-                let checksum = log.look(|log| log.checkpoint_checksum_at(position))?;
-                drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
+            Some(Query::CheckpointChecksum(position, checksum, reply)) => {
+                let has_it = log.look(|log| log.is_checkpoints_checksum(position, checksum))?;
+                drop(reply.send(Some(has_it.map_err(Stopped::unreadable))))
             }
             Some(Query::Timed(reply)) => {
                 log.is_timed = true;

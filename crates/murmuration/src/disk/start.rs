@@ -57,6 +57,7 @@ pub(crate) fn open(
     // This needs no room on the disk, and all that follows does.
     dir.trim(&mut log, snapshot_store.manifests().last().map(|newest| newest.offer().position))?;
     let usage = dir.vet(options, &mut log, &mut recovered)?;
+    dir.keep_spare(&mut log, &recovered);
     let head = log.head();
     let checksum = log.look(|log| log.checksum_at(head))??;
     let has_run_here = has_been_here && usage == Usage::Surely;
@@ -114,8 +115,10 @@ pub(crate) fn found(
     else {
         unreachable!("a founder begins with its first checkpoint");
     };
-    log.commit(&[first])?;
+    let first = [first];
+    log.commit(&first)?;
     dir.note_progress(log)?;
+    dir.keep_spare(log, &first);
     options.world.record_founding(me, founding)?;
     Ok(LogIndex(1))
 }

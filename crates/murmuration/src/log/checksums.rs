@@ -52,10 +52,17 @@ impl Log {
         Ok(self.checkpoint_at(position)?.and_then(|it| it.last_event()).map(checksum_of_prefix))
     }
 
-    /// What such a peer hands out if its checkpoint does not name that block, or if it is of release 427adc4f.
-    pub fn checkpoint_checksum_at(&mut self, position: Position) -> Result<Option<u32>, LogError> {
-        let id = self.checkpoint_at(position)?.and_then(|it| it.ledger().own_id());
-        Ok(id.map(checksum_of_checkpoint))
+    /// Whether such a peer may have handed out this checksum: that of its checkpoint's name, or in a world that an
+    /// earlier release migrated, that of a block which never was.
+    pub fn is_checkpoints_checksum(
+        &mut self,
+        position: Position,
+        checksum: u32,
+    ) -> Result<bool, LogError> {
+        let Some(checkpoint) = self.checkpoint_at(position)? else { return Ok(false) };
+        let ledger = checkpoint.ledger();
+        Ok(ledger.own_id().map(checksum_of_checkpoint) == Some(checksum)
+            || ledger.last_event.map(checksum_of_prefix) == Some(checksum))
     }
 
     /// The first at a position.

@@ -1,8 +1,10 @@
 //! The pass over all the segments with which every use of a log begins.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use murmuration_core::{Record, Round};
+use murmuration_chain::block::chained;
+use murmuration_core::{Block, Record, Round};
 
 use super::frame::{Kind, Label, Writer};
 use super::retention;
@@ -22,6 +24,8 @@ pub struct Scan {
     pub last_bytes: Vec<u8>,
     /// The files that damage has cut off from `segments`, oldest first.
     pub cut_off: Vec<u64>,
+    /// The last segment that has no link, and whose records do not tie it to the events before it.
+    pub unlinked: Option<u64>,
 }
 
 impl Scan {
@@ -101,9 +105,15 @@ impl Scan {
             }
             let Some(next) = later.first() else { break };
             link = segment.spans.last().map_or(segment.link, |span| span.head.link).or(link);
+            let earlier = &segments[..=index];
+            let goes_on =
+                if next.link.is_none() { follows(disk, earlier, next) } else { Some(true) };
+            if goes_on.is_none() && earlier.iter().flat_map(|it| &it.spans).any(|it| it.delivers) {
+                scan.unlinked = Some(next.number);
+            }
             if (next.number == segment.number + 1 && !next.header.may_follow(segment.header))
                 || link.zip(next.link).is_some_and(|(own, named)| own != named)
-                || (next.link.is_none() && parts_from(disk, &segments[..=index], next))
+                || goes_on == Some(false)
             {
                 return Err(damage(segment.number, 0, "it is of another run than the next"));
             }
@@ -119,27 +129,43 @@ impl Scan {
     }
 }
 
-/// Whether the records show that a segment does not go on from the `earlier` ones. This stands in for the link
+/// Whether a segment goes on from the `earlier` ones, if the records show that. This stands in for the link
 /// that earlier versions did not write, and shows nothing across a hole or a skip.
-fn parts_from(disk: &mut dyn Disk, earlier: &[Segment], next: &Segment) -> bool {
+fn follows(disk: &mut dyn Disk, earlier: &[Segment], next: &Segment) -> Option<bool> {
+    let has_round = |it: &&Segment| it.first_block.is_some() || it.start().is_some();
+    if !has_round(&next) {
+        // The next one that has a round is judged in its place.
+        return Some(true);
+    }
     let numbers = (0..next.number).rev();
     let adjacent =
         earlier.iter().rev().zip(numbers).take_while(|(it, number)| it.number == *number);
-    let has_round = |it: &&Segment| it.first_block.is_some() || it.start().is_some();
-    let last = adjacent.map(|(it, _)| it).find(has_round).filter(|it| it.first_block.is_some());
-    let end = |last: &Segment| last.spans.last()?.head.round;
-    let Some((last, end)) = last.zip(last.and_then(end)) else { return false };
+    let last = adjacent.map(|(it, _)| it).find(has_round).filter(|it| it.first_block.is_some())?;
+    let end = last.spans.last()?.head.round?;
     let is_cut_short = |round: Round| round > end + 1;
     let jumps = next.first_block.is_some_and(|it| is_cut_short(it.round));
-    let Some(at) = next.checkpoints.first() else { return jumps };
+    let Some(at) = next.checkpoints.first() else {
+        if jumps {
+            return Some(false);
+        }
+        let (before, first) = (block_in(disk, last, end)?, block_in(disk, next, end + 1)?);
+        return (chained(&before.chain(), &first.set) == first.chain()).then_some(true);
+    };
     // Damage is for the read that needs the record to report.
     let read = next.read(disk, at.bytes.clone(), &mut |_, _| true);
-    let Ok([Record::Checkpoint(checkpoint)]) = read.as_deref() else { return false };
+    let Ok([Record::Checkpoint(checkpoint)]) = read.as_deref() else { return None };
     if at.round != end {
-        return (jumps || is_cut_short(at.round + 1)) && !checkpoint.may_end_a_skip();
+        let parts = (jumps || is_cut_short(at.round + 1)) && !checkpoint.may_end_a_skip();
+        return parts.then_some(false);
     }
-    let Some(span) = last.spans.iter().find(|it| it.head.round == Some(end)) else { return false };
-    let mut is_end = |label: &Label, _| label.kind == Kind::Block && label.round == end;
-    let read = last.read(disk, span.bytes.clone(), &mut is_end);
-    matches!(read.as_deref(), Ok([Record::Block(block)]) if block.chain() != checkpoint.chain())
+    Some(block_in(disk, last, end)?.chain() == checkpoint.chain())
+}
+
+fn block_in(disk: &mut dyn Disk, segment: &Segment, round: Round) -> Option<Arc<Block>> {
+    let span = segment.spans.iter().find(|it| it.head.round >= Some(round))?;
+    let mut wanted = |label: &Label, _| label.kind == Kind::Block && label.round == round;
+    match segment.read(disk, span.bytes.clone(), &mut wanted).ok()?.pop()? {
+        Record::Block(block) => Some(block),
+        _ => None,
+    }
 }

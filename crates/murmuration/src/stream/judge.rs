@@ -25,6 +25,11 @@ pub(crate) struct Doubts {
 }
 
 impl Doubts {
+    /// The last position that surely stands, of those up to one that this folder has handed out.
+    pub fn standing(&self, position: Position) -> Position {
+        self.forked.filter(|it| position <= it.1).map_or(position, |it| position.min(it.0))
+    }
+
     /// A recovery went on after `branch`, and a repair has dropped the later positions up to `dropped`.
     pub fn note_fork(&mut self, branch: Position, dropped: Position) {
         let (first, last) = self.forked.unwrap_or((branch, dropped));
@@ -157,6 +162,7 @@ fn the_doubts_that_an_earlier_release_stored_are_read() {
     let doubts: Doubts = postcard::from_bytes(&[1, 0, 1, 1, 3, 1, 7]).unwrap();
     let (forked, trusted_at) = (Some((Position(1), Position(3))), Some(Position(7)));
     assert_eq!((doubts.forked, doubts.trusted_at), (forked, trusted_at));
+    assert_eq!([0, 2, 3, 4].map(|it| doubts.standing(Position(it)).0), [0, 1, 1, 4]);
 }
 
 #[cfg(test)]

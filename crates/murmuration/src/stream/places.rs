@@ -85,8 +85,8 @@ impl State {
                 return Ok(Verdict::Stands(checked));
             } else if logged.is_some() {
                 // A ledger names only its latest checkpoints.
-                let of_checkpoint = self.disk.checkpoint_checksum_at(position).await;
-                if of_checkpoint.unwrap_or_else(|| Err(self.why_stopped()))? == Some(checksum) {
+                let of_checkpoint = self.disk.is_checkpoints_checksum(position, checksum).await;
+                if of_checkpoint.unwrap_or_else(|| Err(self.why_stopped()))? {
                     return Ok(Verdict::Stands(checked));
                 }
                 // Nothing shows where the two parted.

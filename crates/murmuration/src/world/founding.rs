@@ -5,8 +5,8 @@
 //! name, which comes after the first checkpoint is synced and before anything is sent or answered. A
 //! marked file never founds, and nor does one that cannot be marked.
 //!
-//! A copy of the file from before the founding cannot know of it. It can be used to join, and the peer then
-//! takes the name from its first checkpoint. Founding with it makes another world, which is seldom
+//! A copy of the file from before the founding cannot know of it. It can be used to join, but not on one
+//! contact's word, and the peer then takes the name from its first checkpoint. Founding with it makes another world, which is seldom
 //! meant, so the founder first asks the lasting contacts that the file lists.
 
 use std::fs::File;
@@ -17,10 +17,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use murmuration_core::{Contact, Founding, PeerId};
-use tokio::time::timeout;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::disk::secret_file::naming;
 use crate::net::Socket;
+use crate::node::State;
 use crate::seam::{Incoming, Transport};
 use crate::world::roots::look_up;
 use crate::{NamedContact, Options, StartError, WorldFile, lock, random};
@@ -28,6 +30,8 @@ use crate::{NamedContact, Options, StartError, WorldFile, lock, random};
 /// How long a founder listens for the lasting contacts: time for a few knocks and a handshake.
 const ASKING: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// How often a newcomer reads a file again that lacks the founding.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Where a world's founding is to be recorded. Clones of a [`WorldFile`] share it.
 pub(crate) type Home = Arc<Mutex<Place>>;
@@ -35,8 +39,8 @@ pub(crate) type Home = Arc<Mutex<Place>>;
 pub(crate) enum Place {
     File(PathBuf),
     /// The world was made in this process and never saved, so no later one can found it. This has the
-    /// founder, if any, of each world that has been made from it by changing its settings.
-    Memory(Vec<([u8; 32], PeerId)>),
+    /// founder and the founding, if any, of each world that has been made from it by changing its settings.
+    Memory(Vec<([u8; 32], PeerId, Founding)>),
     /// It came as text, from a place that cannot be marked.
     Unknown,
 }
@@ -73,7 +77,38 @@ pub(crate) async fn ask_lasting_contacts(options: &Options, me: PeerId) -> Resul
     timeout(ASKING, ask).await.map_or(Ok(()), |contact| Err(StartError::AlreadyRunning(contact)))
 }
 
+/// Looks for the founding in the world's file for as long as a peer has only one contact's word. Peers that share a
+/// file may all be started at once, and a player may copy the file again.
+pub(crate) async fn await_mark(state: Arc<State>) {
+    while lock(&state.peer).founding().is_none() {
+        let file = state.world_file.clone();
+        if lock(&state.peer).lacks_root()
+            && let Ok(Some((founder, founding))) = spawn_blocking(move || file.later_mark()).await
+            && let mut peer = lock(&state.peer)
+            && peer.lacks_root()
+        {
+            return peer.expect_founding(founding, Some(founder));
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
 impl WorldFile {
+    /// The founder and the founding, if the world has been founded since this was read or cloned.
+    fn later_mark(&self) -> Option<(PeerId, Founding)> {
+        match &*lock(&self.home) {
+            Place::File(path) => {
+                let now = Self::load(path).ok().filter(|it| it == self)?;
+                now.founder.zip(now.founding)
+            }
+            Place::Memory(founders) => {
+                let &(_, founder, founding) = founders.iter().find(|it| it.0 == self.world.id())?;
+                Some((founder, founding))
+            }
+            Place::Unknown => None,
+        }
+    }
+
     /// Fails unless the world can be founded. It records nothing.
     pub(crate) fn check_unfounded(&self) -> Result<(), StartError> {
         self.mark(None)
@@ -91,7 +126,9 @@ impl WorldFile {
             Place::Memory(founders) => {
                 let id = self.world.id();
                 let earlier = founders.iter().find(|it| it.0 == id).map(|it| it.1);
-                founders.extend(mark.filter(|_| earlier.is_none()).map(|(me, _)| (id, me)));
+                founders.extend(
+                    mark.filter(|_| earlier.is_none()).map(|(me, founding)| (id, me, founding)),
+                );
                 Ok(earlier)
             }
             Place::Unknown => Err(io::Error::new(io::ErrorKind::NotFound, "it was given as text")),

@@ -134,9 +134,12 @@ impl WorldFile {
     /// Writes a new file with mode 0600. If the world had no file, its founding will be recorded in this one.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let (mut file, mut home) = (self.clone(), lock(&self.home));
-        if let Place::Memory(founders) = &*home {
-            file.founder =
-                file.founder.or(founders.iter().find(|it| it.0 == file.world.id()).map(|it| it.1));
+        if let Place::Memory(founders) = &*home
+            && let Some(&(_, founder, founding)) =
+                founders.iter().find(|it| it.0 == file.world.id())
+        {
+            file.founder.get_or_insert(founder);
+            file.founding.get_or_insert(founding);
         }
         write_secret(path, file.to_text().as_bytes())?;
         if !matches!(*home, Place::File(_)) {

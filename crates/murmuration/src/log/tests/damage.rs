@@ -253,14 +253,35 @@ fn unlink(segment: &mut Vec<u8>) {
 
 #[test]
 fn segments_of_another_run_that_have_no_links_are_set_aside() {
-    pour_segments_without_links(0, 30);
+    let mixed = pour_segments_without_links(0, 30);
+    let is_other = |it: &Delivery| matches!(it, Delivery::Event(it) if it.payload == "sold");
+    assert!(!mixed.stream().iter().any(is_other), "it reads the other run's event");
 }
 
 /// The rounds that would tell are gone.
 #[test]
-#[should_panic(expected = "it reads the other run's event")]
-fn known_issue_segments_of_two_runs_that_have_no_links_make_one_log_across_a_hole() {
-    pour_segments_without_links(7, 1000);
+fn across_a_hole_they_are_refused_until_the_folder_is_trusted_once() {
+    let (disk, folder) = (pour_segments_without_links(7, 1000).disk, tempfile::tempdir().unwrap());
+    let is_refused = |trust_folder| {
+        let mut options = crate::Options::new(crate::WorldFile::generate().0, folder.path());
+        options.trust_folder = trust_folder;
+        let mut dir = crate::disk::data_dir::DataDir::open(folder.path()).unwrap();
+        let (mut log, mut recovered) = disk.open().unwrap();
+        match dir.vet(&options, &mut log, &mut recovered) {
+            Err(crate::StartError::Log(LogError::Unlinked { .. })) => true,
+            outcome => outcome.map(|_| false).unwrap(),
+        }
+    };
+    assert_eq!([false, false, true, false].map(is_refused), [true, true, false, false]);
+}
+
+#[test]
+fn a_sound_log_with_no_links_and_no_hole_needs_no_trust() {
+    let disk = Memory::default();
+    let (mut log, _) = Log::open(Box::new(disk.clone()), ME, 64 << 10).unwrap();
+    log.commit(&a_stretch_with("kept")).unwrap();
+    let (log, _) = disk.altered(|_, segment, _| unlink(segment)).open().unwrap();
+    assert!(log.segments.len() > 3 && log.unlinked.is_none());
 }
 
 /// What a lone founder with one event writes, up to its second checkpoint.
@@ -304,7 +325,7 @@ fn a_checkpoint_with_no_link_shows_whether_it_follows_the_rounds_before_it() {
     }
 }
 
-fn pour_segments_without_links(first_quiet: u64, second_quiet: u64) {
+fn pour_segments_without_links(first_quiet: u64, second_quiet: u64) -> Growing {
     let (mut first, mut second) = (Growing::new(), Growing::new());
     first.grow(2, 1);
     second.disk = first.disk.altered(|_, _, _| {});
@@ -317,8 +338,7 @@ fn pour_segments_without_links(first_quiet: u64, second_quiet: u64) {
     second.grow(1, 1);
     lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
     second.disk = second.disk.altered(|_, segment, _| unlink(segment));
-    let is_other = |it: &Delivery| matches!(it, Delivery::Event(it) if it.payload == "sold");
-    assert!(!second.stream().iter().any(is_other), "it reads the other run's event");
+    second
 }
 
 #[test]
@@ -351,6 +371,6 @@ fn a_record_with_a_true_checksum_that_does_not_decode_fails_its_read_and_sets_no
         let checksum = place.checksum(&frame[..12]);
         frame[12..].copy_from_slice(&checksum.to_le_bytes());
     });
-    assert!(growing.log.look(|log| log.checkpoint_checksum_at(Position(0))).unwrap().is_err());
+    assert!(growing.log.look(|log| log.is_checkpoints_checksum(Position(0), 1)).unwrap().is_err());
     assert!(lock(&growing.disk.0).aside.is_empty());
 }
