@@ -72,7 +72,7 @@ async def overruled(world):
     world.expect("owner", "who answered", [len(roll["survivors"]), len(roll["missing"])], [1, 3])
     is_longest = roll["position"] >= max(host.position, friend.position)
     world.expect("owner", "the roll has the survivors' longest history", is_longest, True)
-    await world.command("world", "new", "--out", world.folder / "other")
+    await world.command("world", "new", "--friends", "--out", world.folder / "other")
     status = await recover(host, roll, world.folder / "other")
     world.expect("owner", "another owner's key", status, 400, 403)
     world.expect("owner", "another peer's roll", await recover(friend, roll, world.file), 409)

@@ -9,6 +9,7 @@ import hashlib
 import http.client
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -24,7 +25,9 @@ PATIENCE_S = 60
 
 
 def cli(binary, *words):
-    done = subprocess.run([binary, *map(str, words)], capture_output=True, text=True)
+    # An earlier release knows no such flag.
+    env = os.environ | {"MURMURATION_FRIENDS": "1"}
+    done = subprocess.run([binary, *map(str, words)], env=env, capture_output=True, text=True)
     assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
     return done.stdout.strip()
 

@@ -28,7 +28,7 @@ async def strangers(world, peer):
     for file in (world.file, *(peer.data / name for name in ("identity", "vote-key", "api-token"))):
         world.expect("walls", f"the mode of {file.name}", file.stat().st_mode & 0o777, 0o600)
 
-    await world.command("world", "new", "--out", world.folder / "other")
+    await world.command("world", "new", "--friends", "--out", world.folder / "other")
     code, _ = await asyncio.wait_for(
         world.command(
             *("run", "--world", world.folder / "other", "--data", world.folder / "stranger"),

@@ -201,7 +201,7 @@ class World:
     async def form(self, count, round_ms=100):
         settings = ["--round-ms", str(round_ms)] + ["--certified"] * self.certified
         settings += ["--seats", str(self.seats), "--liars-percent", "0"] if self.seats else []
-        code, said = await self.command("world", "new", "--out", self.file, *settings, *self.settings)
+        code, said = await self.command("world", "new", "--friends", "--out", self.file, *settings, *self.settings)
         self.note("world", round_ms=round_ms, seats=self.seats)
         if code:
             raise GaveUp(said)

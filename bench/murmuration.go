@@ -24,7 +24,7 @@ func (m *murmuration) start(nodes *nodes, members int, ledger *ledger) error {
 	m.tokens = make([]string, members)
 	m.client.Transport = &http.Transport{MaxIdleConnsPerHost: 4096}
 	world := nodes.path("world", 0)
-	if text, err := exec.Command(m.program, "world", "new", "--out", world).CombinedOutput(); err != nil {
+	if text, err := exec.Command(m.program, "world", "new", "--friends", "--out", world).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, text)
 	}
 	entry := []string{"--found"}

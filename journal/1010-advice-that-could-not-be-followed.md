@@ -19,3 +19,5 @@ The other advice names `murmuration roots`, which any running peer takes, or `mu
 **A limit.** If the first checkpoint itself is damaged, nothing is left to go on from. Only a backup or another peer can bring that world back.
 
 What is still open has an expected failure, `known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start`.
+
+[4002](4002-what-old-and-damaged-logs-need.md) takes up what this leaves open.

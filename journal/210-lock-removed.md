@@ -9,3 +9,5 @@
 **Tests.** `scripts/disk-faults/faults.py lock-removed`.
 
 **Cost.** None.
+
+[4000](4000-locks-and-links.md) takes up what this leaves open.

@@ -30,3 +30,5 @@ still believed. `a_newcomers_only_contact_cannot_give_it_a_history_under_another
 **Cost.** A newcomer with one contact, in a world with no lasting contacts, needs a second contact or a ticket while the founder is away and the first rounds are dropped. So does a peer that has lost
 its log, the founder too, and has no `way-back` that is still retained. `known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away` shows that. While the first rounds are retained, such a newcomer
 replays them all, where it would have skipped to a snapshot. A short history costs nothing.
+
+[4006](4006-two-defaults-that-trusted-strangers.md) takes up what this leaves open.

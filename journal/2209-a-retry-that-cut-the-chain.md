@@ -19,3 +19,5 @@ The first try forgot the aliases of the same round, and a burst then went at abo
 The test is `no_call_overtakes_another_if_a_second_tab_uses_the_key_between_them_at_the_same_time`.
 
 Ledger version 1 cannot change, and keeps the fault: `known_issue_in_ledger_version_1_a_second_tab_lets_a_call_overtake_another`.
+
+[4001](4001-a-bans-last-round.md) takes up what this leaves open.

@@ -18,3 +18,5 @@ That costs nothing below 109 keyed events a second, about 7 MB of each checkpoin
 The test is `a_retry_from_another_visit_makes_no_second_event_once_strangers_have_used_many_keys`.
 
 Ledger version 1 cannot change, and keeps the fault: `known_issue_in_ledger_version_1_a_retry_from_another_visit_makes_a_second_event`.
+
+[4001](4001-a-bans-last-round.md) takes up what this leaves open.

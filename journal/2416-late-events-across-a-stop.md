@@ -15,3 +15,5 @@ A peer also remembers the last 4,096 members that have gone. A gap in every roun
 Two expected failures in `late.rs` show the second.
 
 What is still open has the expected failures `known_issue_an_event_that_is_relayed_after_its_round_has_left_the_log_gets_no_gap` and `known_issue_a_publishers_copy_of_an_event_whose_round_has_left_the_log_gets_a_gap`.
+
+[4003](4003-no-vote-against-a-proof.md) takes up what this leaves open.

@@ -13,3 +13,5 @@
 **What is left.** A place that a newcomer of the earlier release has already handed out for that position is still refused by the founder.
 
 **Test.** `the_last_old_position_has_one_place`, `a_world_that_the_last_release_migrated_calls_neither_place_of_that_position_given_up` in [`migrations.rs`](../crates/cli/tests/daemon/migrations.rs).
+
+[4002](4002-what-old-and-damaged-logs-need.md) takes up what this leaves open.

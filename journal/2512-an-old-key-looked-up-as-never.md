@@ -11,3 +11,5 @@
 **What is left.** A world that was migrated before this fix has nothing in its ledger that names that position.
 
 **Test.** `a_key_of_the_old_world_is_never_said_to_have_no_event` in [`migrations.rs`](../crates/cli/tests/daemon/migrations.rs).
+
+[4002](4002-what-old-and-damaged-logs-need.md) takes up what this leaves open.

@@ -22,3 +22,5 @@
 **Test.** `a_key_is_not_refused_after_a_repair_since_the_owner_may_go_back` in [`histories.rs`](../crates/core/tests/stories/histories.rs).
 
 **Attacks.** An independent model that tested this on real daemons had a key refused at the peer that was restarted for the recovery. The rule now covers any run that was not past its fence before the recovery's round (`nor_is_a_key_refused…`). So a peer that restarts within ten minutes of a recovery pays the cost too.
+
+[4003](4003-no-vote-against-a-proof.md) takes up what this leaves open.

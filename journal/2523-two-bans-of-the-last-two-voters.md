@@ -12,3 +12,5 @@ Confirming such a ban, with word that it waits for another voter, was not built:
 **Test.** `of_two_bans_of_the_last_two_voters…` in [`dates.rs`](../crates/core/tests/stories/dates.rs).
 
 **What is left.** A world in version 1 still has the fault (`known_issue_in_version_1_the_refused_one_takes_effect`). A refused ban that was published bears the owner's signature, so a modified peer could publish it again later.
+
+[4001](4001-a-bans-last-round.md) takes up what this leaves open.

@@ -16,3 +16,5 @@ It also stops if the checkpoint says of a [small council](510-an-old-council-goe
 
 **What is left.** A fork that has passed no checkpoint, has no more events than the true world, and is too short for a small council that the world remembers to have ended in either history (`known_issue_a_guest_of_a_short_fork…`). A ledger has no hash of the rounds between checkpoints, and the peer skips just because no log has them.
 Its reader gets a `lost` gap if the true world has had more events. To tell, the world would have to keep a hash of every term for as long as a member may stay away.
+
+[4003](4003-no-vote-against-a-proof.md) takes up what this leaves open.

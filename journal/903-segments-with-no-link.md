@@ -15,3 +15,5 @@ Every story now asserts both rules of each checkpoint that a peer writes.
 
 **What is left.** Across a hole or a skip, the rounds that would tie the two chains together are gone, so a sound log and a mixed one cannot be told apart. To set both aside would lose events of sound folders.
 `known_issue_segments_of_two_runs_that_have_no_links_make_one_log_across_a_hole` shows that. Nor does anything show if a segment with no checkpoint happens to begin at the very next round.
+
+[4002](4002-what-old-and-damaged-logs-need.md) takes up what this leaves open.

@@ -27,3 +27,5 @@ The last also takes a backup from the one term in which a larger council is fixe
 **Cost.** A world that needs such a seat holds for up to 30 s if the seat drops a round and nobody serves it again. A liar can cause that once for each round before the fence of which it alone has the proof.
 
 **What is left.** Votes that were sent before the proof came still count. And seats that drop the rounds, and cannot fetch them again for 30 s, go on as if no friend had reached them. They then stop as in 860. A pause no longer counts toward the 30 s ([995](995-a-pause-uses-up-the-wait-for-held-rounds.md)).
+
+[4003](4003-no-vote-against-a-proof.md) takes up what this leaves open.

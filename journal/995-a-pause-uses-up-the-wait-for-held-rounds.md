@@ -27,3 +27,5 @@ One that wakes and drops them has no time left to fetch them again. So this is w
 **What is left** is as in 990: a cut of 30 s leads to the same fork, since the wait must have an end.
 So do many pauses in a row, since up to 1.5 s of each counts. After 20 pauses of 2 s with only 20 ms between them, all nine stopped as `diverged` with no cut, as they did before the fix, and with a cut one accepted an event at a position that was taken. With 100 ms between 25 such pauses, they caught up.
 The test is `known_issue_seats_that_are_paused_again_and_again…`.
+
+[4003](4003-no-vote-against-a-proof.md) takes up what this leaves open.

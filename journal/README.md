@@ -790,3 +790,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
 - [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum
 - [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085
+- [4000](4000-locks-and-links.md) A second machine on a share was not refused, and a rename replaced a link
+- [4001](4001-a-bans-last-round.md) The round that seals a ban is its last
+- [4002](4002-what-old-and-damaged-logs-need.md) A spare checkpoint, segments with no link, and worlds that were migrated early
+- [4003](4003-no-vote-against-a-proof.md) A seat never votes against a proof that it has seen, and three other answers that are now safe
+- [4004](4004-nothing-small-waits-for-bulk.md) A paused terminal, a newcomer's own requests and a stalled spectator each stopped what mattered more
+- [4005](4005-a-retry-and-a-leave-that-never-ended.md) A retry got 504 for ever after a lost log, and a leave ended as too old
+- [4006](4006-two-defaults-that-trusted-strangers.md) A new world must say who votes, and a file from before the founding needs more than one contact

@@ -73,7 +73,7 @@ async def strangers(w):
     """A stranger replays, spoils and forges packets, and a peer of another world knocks, while members come and go."""
     peers = await busy_world(w, 5, rate=30)
     meddler = w.spawn(meddle(w, peers))
-    await w.cli("world", "new", "--out", other := w.folder / "other-world")
+    await w.cli("world", "new", "--friends", "--out", other := w.folder / "other-world")
     foreigner = Peer(w, 50)
     await w.start(foreigner, join=peers, command=["run", "--world", other], may_refuse=True)
     await w.settle("P41", "strangers came")

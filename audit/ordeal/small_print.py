@@ -50,7 +50,7 @@ async def small_print(w):
         code, said = await w.command("timeout", "-s", "KILL", 5, w.binary, *words, *flags, check=False)
         expect("P48", f"a start that should fail as {error} said {said[-300:]}", [code, error in said], [1, True])
 
-    await w.cli("world", "new", "--out", other := w.folder / "other", "--rules", "game 1")
+    await w.cli("world", "new", "--friends", "--out", other := w.folder / "other", "--rules", "game 1")
     await w.kill(odd)
     await refuse("directory_in_use", w.file, peer.dir)
     await refuse("other_world", other, odd.dir)

@@ -142,7 +142,7 @@ class World:
 
     async def create(self, *flags, round_ms=100, retention_mib=None):
         self.retention_mib = retention_mib
-        await self.cli("world", "new", "--out", self.file, "--round-ms", round_ms, *flags)
+        await self.cli("world", "new", "--friends", "--out", self.file, "--round-ms", round_ms, *flags)
         self.write(
             "world", round_ms=round_ms, retention_mib=retention_mib, presence="--presence" in flags
         )

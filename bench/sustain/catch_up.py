@@ -48,7 +48,7 @@ def main() -> None:
     with ExitStack() as cleanup, ThreadPoolExecutor(32) as pool:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         limits = ["--publisher-bytes-per-s=2000000", "--capacity-bytes-per-s=8000000"]
-        subprocess.check_output([PROGRAM, "world", "new", "--out", folder / "world", *limits])
+        subprocess.check_output([PROGRAM, "world", "new", "--friends", "--out", folder / "world", *limits])
         peers = [Daemon(folder, "0", "--found", "--no-port-mapping")]
         cleanup.callback(lambda: [it.kill() for it in peers])  # type: ignore[func-returns-value]
         peers += [Daemon(folder, name, "--join", peers[0].addresses["contact"], "--no-port-mapping") for name in "123"]

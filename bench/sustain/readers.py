@@ -77,7 +77,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ExitStack() as cleanup, ThreadPoolExecutor() as pool:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        subprocess.check_output([PROGRAM, "world", "new", "--out", folder / "world"])
+        subprocess.check_output([PROGRAM, "world", "new", "--friends", "--out", folder / "world"])
         source = Daemon(folder, "source", "--found")
         cleanup.callback(source.kill)
         daemon = Daemon(folder, "measured", "--join", source.addresses["contact"])

@@ -100,7 +100,7 @@ def usage(pid: int) -> tuple[int, float]:
 def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        subprocess.check_output([PROGRAM, "world", "new", "--out", folder / "world"])
+        subprocess.check_output([PROGRAM, "world", "new", "--friends", "--out", folder / "world"])
         host = Daemon(folder, "witness", "--found")
         cleanup.callback(host.kill)
         witness, contact, daemon = Witness(host), host.addresses["contact"], None

@@ -55,7 +55,7 @@ export async function threePeers(test: TestContext): Promise<Daemon[]> {
     await Promise.all(peers.map((peer) => peer.kill()));
     rmSync(folder, { recursive: true });
   });
-  execFileSync(PROGRAM, ["world", "new", "--round-ms", "25", "--out", world], { stdio: "ignore" });
+  execFileSync(PROGRAM, ["world", "new", "--friends", "--round-ms", "25", "--out", world], { stdio: "ignore" });
   for (const name of ["data", "second", "third"]) {
     const how = name === "data" ? ["--found"] : ["--join", peers[0].contact];
     const peer = new Daemon(join(folder, name), ["--world", world, ...how]);

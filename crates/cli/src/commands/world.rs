@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use clap::builder::BoolishValueParser;
 use clap::value_parser;
 use murmuration::{
     CouncilSettings, MIN_BYTES_PER_S, NamedContact, PeerId, World, WorldFile, WorldSettings,
@@ -35,6 +36,11 @@ pub struct New {
     /// Where to write it; nothing is ever overwritten
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+
+    /// Let everyone who has the file vote, so that any one of them could run many voters and take the world
+    /// over. Without this, give --certified or --voters
+    #[arg(long, env = "MURMURATION_FRIENDS", value_parser = BoolishValueParser::new())]
+    friends: bool,
 
     /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
     #[arg(long, value_name = "TEXT")]
@@ -174,6 +180,13 @@ impl Command {
 
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
+        ensure!(
+            self.friends || self.settings.certified || !self.settings.voters.is_empty(),
+            "say how this world keeps a stranger from running many voters and outvoting everyone. Add one of:\n  \
+             --friends     all who get the world's file are trusted, and vote\n  \
+             --certified   only players whom the owner has certified get in\n  \
+             --voters KEY  only these peers vote, and anyone who has the file plays"
+        );
         let settings = self.settings.chosen(self.rules, None)?;
         let file = WorldFile::create(&self.out, |world| settings.apply(world))?;
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;

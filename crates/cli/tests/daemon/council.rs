@@ -11,10 +11,10 @@ fn the_councils_settings_reach_the_world_file_unless_it_could_not_work() {
     for line in ["liars_percent = 0", "seats = 64", "rollbacks = 2", "epoch_rounds = 128"] {
         assert!(file.contains(line), "{file}");
     }
-    world.fails("world new --out other --seats 64", "it takes");
-    world.fails("world new --out other --liars-percent 26", "0..=25");
-    world.fails("world new --out other --liars-percent 25 --rollbacks 200", "bear fewer");
-    world.fails("world new --out other --epoch-rounds 5", "at least");
+    world.fails("world new --friends --out other --seats 64", "it takes");
+    world.fails("world new --friends --out other --liars-percent 26", "0..=25");
+    world.fails("world new --friends --out other --liars-percent 25 --rollbacks 200", "bear fewer");
+    world.fails("world new --friends --out other --epoch-rounds 5", "at least");
     assert!(!world.path("other").exists());
     fs::write(world.path("edited"), file.replace("seats = 64", "seats = 2")).unwrap();
     let (Ok(advice) | Err(advice)) = world.run("doctor --data a --world edited", b"");
@@ -54,4 +54,14 @@ fn evictions_do_not_lower_the_liars_that_a_council_bears() {
     let metrics = String::from_utf8(a.get("/metrics").body).unwrap();
     assert!(metrics.contains("\nmurmuration_council_liars 1\n"), "{metrics}");
     assert!(world.succeeds("status --data a").contains("seats 5, quorum 4, liars borne 1"));
+}
+
+#[test]
+fn a_new_world_must_say_who_may_vote() {
+    let world = World::new();
+    for flag in ["--friends", "--certified", "--voters"] {
+        world.fails("world new --out other", flag);
+    }
+    assert!(!world.path("other").exists() && !world.path("other.owner-key").exists());
+    world.succeeds(&format!("world new --out other --voters {}", world.succeeds("id --data a")));
 }

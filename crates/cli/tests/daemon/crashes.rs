@@ -171,6 +171,7 @@ fn the_advice_for_a_damaged_log_heals_a_world_of_two() {
         let mut segment = File::options().write(true).open(segment.unwrap().path()).unwrap();
         segment.write_all(b"rot").unwrap();
     }
+    fs::remove_file(world.path("guest/spare-checkpoint")).unwrap();
     let run = "run --world world --data guest --listen 127.0.0.1:0 --api 127.0.0.1:0";
     world.fails(run, "move the `log` folder out of the data directory, keep the rest");
     fs::rename(world.path("guest/log"), world.path("damaged")).unwrap();
@@ -190,4 +191,25 @@ fn a_follower_that_is_killed_still_has_the_rounds_whose_time_it_has_told() {
     let told = times.map(|_| round(&follower)).find(|&it| it > first + 200).unwrap();
     drop((host, follower));
     assert!(round(&world.start("follower", &flags)) >= told);
+}
+
+#[cfg(unix)]
+#[test]
+fn a_host_whose_output_is_blocked_serves_and_stops() {
+    use std::io::Write;
+    use std::os::fd::OwnedFd;
+
+    let world = World::new();
+    let (mut full, _unread) = std::os::unix::net::UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let [stdout, stderr] = [(); 2].map(|()| OwnedFd::from(full.try_clone().unwrap()));
+    let mut host = world.command(
+        "host --data a --listen 127.0.0.1:0 --api 127.0.0.1:0 --gateway=false --no-port-mapping",
+    );
+    let mut host = crate::harness::Process(host.stdout(stdout).stderr(stderr).spawn().unwrap());
+    eventually("it takes an event", || world.run("publish --data a hello", b"").ok());
+    host.signal("TERM");
+    assert!(host.wait().success());
 }

@@ -427,7 +427,7 @@ fn a_cursor_of_another_world_skips_no_event() {
     commit(&host, &serde_json::json!({ "position": 1 }));
     drop(host);
     world.shell("rm -r a/log world world.owner-key");
-    world.succeeds("world new --out world --round-ms 50");
+    world.succeeds("world new --friends --out world --round-ms 50");
     let host = world.found("a");
     host.publish(b"first").ok();
     host.publish(b"second").ok();
@@ -474,13 +474,17 @@ fn a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
 fn a_cursor_of_another_founding_skips_no_event_whatever_the_world_file_names() {
     let world = World::new();
     world.shell("cp world early");
-    let guest_of = |host: &Peer| {
+    let way_to = |host: &Peer| {
+        format!("--join {} --trust {}", host.contact, host.status()["checkpoint"].as_str().unwrap())
+    };
+    let guest_by = |way: &str| {
         world.shell("cp early world");
-        world.start("guest", &format!("--join {}", host.contact))
+        world.start("guest", way)
     };
     let host = world.found("a");
     host.publish(b"old").ok();
-    let guest = guest_of(&host).live();
+    let way = way_to(&host);
+    let guest = guest_by(&way).live();
     guest.events(0).next().unwrap();
     commit(&guest, &json!({ "position": 1 }));
     drop(guest);
@@ -488,7 +492,7 @@ fn a_cursor_of_another_founding_skips_no_event_whatever_the_world_file_names() {
     // In the same founding the cursor stays.
     world.shell("rm -r guest/log");
     host.process.signal("STOP");
-    let guest = guest_of(&host);
+    let guest = guest_by(&way);
     let before_joining = guest.get("/v1/cursors/reader").status;
     host.process.signal("CONT");
     eventually("it has the cursor", || {
@@ -500,7 +504,7 @@ fn a_cursor_of_another_founding_skips_no_event_whatever_the_world_file_names() {
     let host = world.found("b");
     host.publish(b"first").ok();
     host.publish(b"second").ok();
-    assert_eq!(first_at_cursor(&guest_of(&host).live())["position"], 1);
+    assert_eq!(first_at_cursor(&guest_by(&way_to(&host)).live())["position"], 1);
     assert_eq!(before_joining, 503);
 }
 

@@ -38,7 +38,7 @@ impl World {
 
     pub fn with(settings: &str) -> Self {
         let world = Self(tempfile::tempdir().unwrap());
-        world.succeeds(&format!("world new --out world {settings}"));
+        world.succeeds(&format!("world new --friends --out world {settings}"));
         world
     }
 

@@ -5,6 +5,7 @@
 use std::fs;
 use std::process::Command;
 
+use murmuration_core::Record;
 use serde_json::{Value, json};
 
 use crate::cursors::commit;
@@ -64,6 +65,31 @@ fn a_key_of_the_old_world_is_never_said_to_have_no_event() {
     let fate = |query: &str| founder.get(&format!("/v1/keys/{query}")).ok()["fate"].clone();
     eventually("it can tell", || (fate("unused?after=8") == "never").then_some(()));
     assert_eq!(fate("long?after=2"), "unknown");
+}
+
+#[test]
+fn nor_in_a_world_that_the_last_release_migrated() {
+    let world = stored("6-migrated");
+    fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
+    let founder = world.start("new", "--trust-folder").live();
+    let fate = |query: &str| founder.get(&format!("/v1/keys/{query}")).ok()["fate"].clone();
+    eventually("it can tell", || (fate("unused?after=8") == "never").then_some(()));
+    assert_eq!(fate("long?after=2"), "unknown");
+}
+
+/// Its newcomers took the checksum from the first checkpoint, where it is that of a block which never was.
+#[test]
+fn the_place_that_a_newcomer_of_that_release_gave_stands() {
+    let world = stored("6-migrated");
+    fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
+    let segment = fs::read(world.path("new/log/0000000002.seg")).unwrap();
+    // Its frame follows the header and the link, and its body begins with a label.
+    let (frame, body) = segment[40 + 16..].split_at(16);
+    let body = &body[25..u32::from_le_bytes(*frame.first_chunk().unwrap()) as usize];
+    let Ok(Record::Checkpoint(first)) = Record::decode(body) else { panic!("it is no checkpoint") };
+    let checksum = u32::from_le_bytes(first.ledger().last_event.unwrap());
+    let founder = world.start("new", "--trust-folder").live();
+    commit(&founder, &json!({ "position": 8, "checksum": checksum })).ok();
 }
 
 #[test]

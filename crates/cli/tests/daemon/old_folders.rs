@@ -134,7 +134,7 @@ fn format_8_opens_whole_and_moves_to_todays_ledger() {
 #[test]
 fn a_migration_refuses_damage_and_another_worlds_file_and_bears_a_torn_tail() {
     let world = stored(6);
-    world.succeeds("world new --out other");
+    world.succeeds("world new --friends --out other");
     world.fails(
         "migrate --data peer --world other --out new",
         "not the file of this data directory's world",

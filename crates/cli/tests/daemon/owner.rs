@@ -88,7 +88,7 @@ fn the_owner_recovers_a_world_that_lost_most_of_its_voters() {
     let (a, b) = (world.start("a", &addresses[0]), world.start("b", &addresses[1]));
     [&a, &b].into_iter().for_each(|peer| wait_for(peer, "state", "holding"));
 
-    world.succeeds("world new --out other");
+    world.succeeds("world new --friends --out other");
     world.fails(&format!("{recover} --owner-key other.owner-key"), "another world's key");
     let warning = world.run(recover, b"no\n").unwrap_err();
     for words in [

@@ -179,8 +179,8 @@ fn a_port_or_directory_in_use_is_an_error_that_harms_nobody() {
 #[test]
 fn a_wrong_world_file_is_an_error_that_loses_nothing() {
     let world = World::new();
-    world.succeeds("world new --out other");
-    world.fails("world new --out other", "exists");
+    world.succeeds("world new --friends --out other");
+    world.fails("world new --friends --out other", "exists");
     fs::write(world.path("junk"), "not a world").unwrap();
     world.fails(&format!("run --world junk --data x --found {ANY_PORTS}"), "junk");
     world.fails(&format!("run --world missing --data x --found {ANY_PORTS}"), "missing");

@@ -83,15 +83,20 @@ fn a_guest_can_recover_a_world_that_names_its_voters() {
 }
 
 #[test]
-#[should_panic(expected = "a exited")]
-fn known_issue_a_lone_host_whose_only_checkpoint_is_damaged_cannot_start() {
+fn a_lone_host_whose_only_checkpoint_is_damaged_mends_it_and_loses_nothing() {
     let world = World::new();
     accepted(&world.found("a"), b"intact");
-    let first = fs::read_dir(world.path("a/log")).unwrap().map(|it| it.unwrap().path()).min();
-    let mut bytes = fs::read(first.as_ref().unwrap()).unwrap();
-    bytes[100] ^= 1;
-    fs::write(first.unwrap(), bytes).unwrap();
-    world.start("a", "--trust-folder").live();
+    let first = world.path("a/log/0000000001.seg");
+    // The header, the checkpoint's frame, and its body.
+    for byte in [14, 44, 100] {
+        let mut bytes = fs::read(&first).unwrap();
+        bytes[byte] ^= 1;
+        fs::write(&first, bytes).unwrap();
+        world.fails("log verify --data a", "start the peer, which mends it");
+        let host = world.start("a", "").live();
+        assert_eq!(crate::harness::payload(&host.events(0).next().unwrap()), b"intact");
+        accepted(&host, b"on we go");
+    }
 }
 
 /// The survivor is only a socket, so that it cannot call first.

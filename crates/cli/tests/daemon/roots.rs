@@ -20,8 +20,8 @@ fn a_newcomer_needs_only_a_world_file_that_lists_a_lasting_contact_by_name() {
     world.succeeds(&format!("world contacts --world world --remove {key}"));
     world.fails("run --world world --data c --listen 127.0.0.1:0 --api 127.0.0.1:0", "way in");
     world.start("c", &format!("--join {}", by_name(&a))).live();
-    world.fails("world new --out other --lasting-contact nobody", "KEY@HOST:PORT");
-    world.succeeds(&format!("world new --out other --lasting-contact {}", by_name(&a)));
+    world.fails("world new --friends --out other --lasting-contact nobody", "KEY@HOST:PORT");
+    world.succeeds(&format!("world new --friends --out other --lasting-contact {}", by_name(&a)));
     assert!(world.succeeds("world contacts --world other").contains(&by_name(&a)));
 }
 
@@ -46,4 +46,20 @@ fn a_peer_that_waits_for_a_root_says_so_and_takes_one_while_it_runs() {
         world.succeeds(&format!("roots --data {name} {root}"));
         peer.live();
     }
+}
+
+#[test]
+fn a_file_from_before_the_founding_does_not_join_on_one_contacts_word() {
+    let world = World::new();
+    let early = std::fs::read(world.path("world")).unwrap();
+    let a = world.found("a");
+    let marked = std::fs::read(world.path("world")).unwrap();
+    std::fs::write(world.path("world"), early).unwrap();
+    let b = world.start("b", &format!("--join {0} --join {0}", a.contact));
+    let explains = || b.status()["reason"].as_str().unwrap().contains("from before the founding");
+    crate::harness::eventually("it says why it waits", || explains().then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(b.status()["cause"], "lone_contact");
+    std::fs::write(world.path("world"), marked).unwrap();
+    b.live();
 }

@@ -217,3 +217,24 @@ fn calls_for_a_snapshot_that_are_given_up_do_not_pile_up_in_memory() {
     assert_eq!(get(&peer, 0).0, 1);
     assert!(peak_kib() < before + 4 * KIB, "{before} KiB grew to {}", peak_kib());
 }
+
+#[test]
+fn a_stalled_spectator_keeps_nobody_from_a_snapshot() {
+    const BYTES: usize = 170 << 20;
+    let world = World::new();
+    let peer = world.found("a");
+    peer.publish_all(&payloads(2, 1));
+    put(&peer, 1, &vec![1; BYTES]);
+    let token = std::fs::read_to_string(world.path("a/api-read-token")).unwrap();
+    let bearer = format!("Bearer {token}");
+    let watch = || {
+        let answer = peer.send("GET /v1/snapshot", &[("authorization", &bearer)], b"").unwrap();
+        assert_ne!(answer.status(), 429, "a second download shares the copy");
+        (answer.status() == 200).then_some(answer)
+    };
+    let [stalled, _] = [(); 2].map(|()| eventually("it is sealed", watch));
+    put(&peer, 2, &vec![2; BYTES]);
+    assert!(get(&peer, 2) == (2, vec![2; BYTES]));
+    let rest = std::io::copy(&mut stalled.into_body().into_reader(), &mut std::io::sink());
+    assert!(rest.is_err(), "a download that is broken off passes for whole");
+}
