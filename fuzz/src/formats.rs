@@ -67,7 +67,7 @@ enum Turn<'a> {
 
 /// The example game's moves and snapshots. Whatever it takes in, it must stay sound.
 pub fn skyreach(input: &[u8]) {
-    let player = |number: u8| PeerId([number % 4; 32]);
+    let player = |number: u8| murmuration_rules::PeerId([number % 4; 32]);
     let bot_move = |economy: &Economy, who: u8| {
         let action = Bot::new(player(who), economy.tally().moves + u64::from(who)).choose(economy);
         serde_json::to_vec(&action).expect("a move has JSON")
@@ -93,6 +93,7 @@ pub fn skyreach(input: &[u8]) {
                 edit.apply(&mut snapshot);
                 economy = postcard::from_bytes(&snapshot)
                     .ok()
+                    .filter(Economy::is_sound)
                     .filter(Economy::is_sound)
                     .unwrap_or(economy);
             }

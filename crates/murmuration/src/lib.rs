@@ -39,6 +39,8 @@ pub mod forks;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
+#[doc(hidden)]
+pub mod logging;
 mod migrate;
 mod modules;
 mod net;
@@ -74,6 +76,7 @@ pub use murmuration_core::{
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
 };
+pub use murmuration_core::{Histogram, Role, Stage, Stages, Wait};
 
 pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
