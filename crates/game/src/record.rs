@@ -4,7 +4,6 @@
 //! player who returns after any time can tell which of its moves had their turn, and a second copy of a
 //! move never counts.
 
-use bytes::Bytes;
 use murmuration_chain::types::{Certificate, Date, PeerId, Revocation};
 use murmuration_module::Store;
 use serde::de::DeserializeOwned;
@@ -12,9 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::allowance::Credit;
 use crate::turns::Turns;
-
-/// A timer's time in milliseconds, and then its place among all that were ever set.
-pub(crate) type TimerId = (u64, u64);
 
 /// The first byte of each kind of key.
 #[derive(Clone, Copy)]
@@ -30,21 +26,13 @@ pub(crate) enum Kind {
     /// What belongs to one showdown: who may take part, their stakes, and their accounts.
     OfShowdown,
     ShowdownOfPlayer,
+    Backlog,
+    LastInBacklog,
 }
 
 /// A clone shares all of it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Record(pub Store);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Timer {
-    pub json: Bytes,
-    /// The player whose rule has set it, or has set the timer that did. Its account pays for it.
-    pub sponsor: Option<PeerId>,
-    /// How often it has been put off for want of steps.
-    pub delays: u8,
-    pub ends_showdown: bool,
-}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Player {
@@ -84,10 +72,6 @@ pub(crate) fn key(kind: Kind, parts: &[&[u8]]) -> Vec<u8> {
     key
 }
 
-fn timer_key((time_ms, serial): TimerId) -> Vec<u8> {
-    key(Kind::Timer, &[&time_ms.to_be_bytes(), &serial.to_be_bytes()])
-}
-
 impl Record {
     /// An entry that cannot be read counts as absent, since a snapshot may be anyone's work.
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
@@ -107,21 +91,6 @@ impl Record {
         self.0
             .prefixed(prefix)
             .filter_map(move |(key, value)| Some((key[start..].try_into().ok()?, value)))
-    }
-
-    pub fn next_timer(&self) -> Option<TimerId> {
-        let both = u128::from_be_bytes(self.under(&key(Kind::Timer, &[])).next()?.0);
-        Some(((both >> 64) as u64, both as u64))
-    }
-
-    pub fn put_timer(&mut self, id: TimerId, timer: &Timer) {
-        self.put(&timer_key(id), timer);
-    }
-
-    pub fn take_timer(&mut self, id: TimerId) -> Option<Timer> {
-        let timer = self.get(&timer_key(id));
-        self.0.delete(&timer_key(id));
-        timer
     }
 
     pub fn player(&self, player: PeerId) -> Option<Player> {

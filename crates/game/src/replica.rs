@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Event, HistoryId, PeerId, Position, Topic, World};
-use murmuration_client::showdown::{Showdown, Tally};
 use murmuration_module::{Failure, Limits, Manifest, ModuleId, Ran, State, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -13,16 +12,13 @@ use crate::activation::Terms;
 use crate::allowance::{Offer, Pools, RESULT_BYTE_STEPS, RULE_STEPS};
 use crate::envelope::{Body, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
-use crate::record::{Player, Record, Timer, TimerId, pack};
+use crate::record::{Player, Record, pack};
 use crate::{Cursor, News, Outcome};
 
 /// A reason is stored, and may quote what a player sent.
 const MAX_REASON_BYTES: usize = 200;
 /// All that is stored of a failure, since its words may differ between machines.
 pub(crate) const FAILED: &str = "the rules failed on this move";
-/// A timer that is short of steps waits for this long, and for twice as long each time, up to a minute.
-const FIRST_DELAY_MS: u64 = 250;
-const MOST_DOUBLINGS: u8 = 8;
 
 /// A clone shares the record and the state.
 #[derive(Clone, Debug)]
@@ -163,29 +159,6 @@ impl Replica {
         self.head.history = self.head.history.max(history).or(Some(HistoryId(0)));
     }
 
-    pub fn fire(&mut self, stage: &mut Stage, id: TimerId) -> Result<(), Halt> {
-        self.head.time_ms = self.head.time_ms.max(id.0);
-        let Some(mut timer) = self.record.take_timer(id) else { return Ok(()) };
-        let result = timer.ends_showdown.then(|| self.record.result(id.1));
-        let prepaid = result.as_ref().map_or(0, |it| it.get().len() as u64 * RESULT_BYTE_STEPS);
-        let rule = Rule::Timer(&timer.json, result.as_deref());
-        let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))?
-        else {
-            let later = self
-                .head
-                .time_ms
-                .saturating_add(FIRST_DELAY_MS << timer.delays.min(MOST_DOUBLINGS));
-            timer.delays = timer.delays.saturating_add(1);
-            self.record.put_timer((later, id.1), &timer);
-            return Ok(());
-        };
-        if timer.ends_showdown {
-            self.record.close_showdown(id.1);
-        }
-        self.conclude_unasked(stage, ran, timer.sponsor, "a timer");
-        Ok(())
-    }
-
     /// The entry of a key, which is new if the world has never seen it.
     fn meet(&mut self, id: PeerId) -> Player {
         self.record.player(id).unwrap_or_else(|| {
@@ -306,7 +279,7 @@ impl Replica {
         Ok(true)
     }
 
-    fn offer(&mut self, sponsor: Option<PeerId>) -> Offer {
+    pub fn offer(&mut self, sponsor: Option<PeerId>) -> Offer {
         let Self { head: Head { pools, time_ms, .. }, record, .. } = self;
         pools.offer(*time_ms, || Some(record.credit(sponsor?, *time_ms).steps))
     }
@@ -324,7 +297,7 @@ impl Replica {
     }
 
     /// Runs a rule within its sponsor's allowance. With `None` it was short of steps, and has changed nothing.
-    fn run(
+    pub fn run(
         &mut self,
         stage: &mut Stage,
         rule: Rule,
@@ -387,7 +360,7 @@ impl Replica {
     }
 
     /// The same for a rule that has no outcome, so that only news can tell of its failure.
-    fn conclude_unasked(
+    pub fn conclude_unasked(
         &mut self,
         stage: &mut Stage,
         ran: Ran,
@@ -400,33 +373,6 @@ impl Replica {
         }
     }
 
-    fn set_timer(
-        &mut self,
-        world: &World,
-        timer: murmuration_module::Timer,
-        sponsor: Option<PeerId>,
-    ) {
-        let (serial, ends_showdown) = (self.head.timers_set, timer.showdown.is_some());
-        let mut time_ms = self.head.time_ms.saturating_add(timer.after_ms.max(1));
-        self.head.timers_set += 1;
-        if let Some(it) = timer.showdown {
-            let commit_by = Duration::from_millis(time_ms);
-            time_ms = time_ms.saturating_add(it.reveal_ms.max(1));
-            let (reveal_by, players) =
-                (Duration::from_millis(time_ms), it.players.into_iter().map(PeerId).collect());
-            let terms = Showdown {
-                name: it.name,
-                after: self.head.position,
-                commit_by,
-                reveal_by,
-                players,
-            };
-            self.record.open_showdown(serial, Tally::new(&world.id(), terms), |it| it.to_string());
-        }
-        let timer = Timer { json: crate::bytes_of(timer.call), sponsor, delays: 0, ends_showdown };
-        self.record.put_timer((time_ms, serial), &timer);
-    }
-
     fn tell(&mut self, stage: &mut Stage, news: News) {
         self.head.cursor = self.head.cursor.next(self.head.position, self.head.time_ms, &news);
         stage.notes.push(Note::News(news, Some(self.head.cursor)));
@@ -434,7 +380,7 @@ impl Replica {
 }
 
 /// How many steps a rule gets.
-enum Grant {
+pub(crate) enum Grant {
     /// What the pools offer, and so many more that have been paid for.
     Offered(u64),
     /// As many as any rule may have, whatever the pools hold.

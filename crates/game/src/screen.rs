@@ -127,6 +127,8 @@ pub(crate) struct Screen {
     /// The outcomes that the program has been given and has not come back from. With none, it says itself what it has heard.
     pub handed_out: Option<Vec<MoveId>>,
     told: u64,
+    /// The engine's last word, once the screen has got there. Until then moves go to the outbox.
+    ended: Option<GameError>,
     parts: VecDeque<Part>,
     /// The player's moves whose outcomes the program lacks, and the last that was ever among those.
     waiting: (VecDeque<(MoveId, Bytes)>, Option<MoveId>),
@@ -153,6 +155,7 @@ impl Screen {
             cursor,
             handed_out,
             told,
+            ended: None,
             parts,
             waiting,
             earlier,
@@ -181,7 +184,7 @@ impl Screen {
     }
 
     pub fn check_open(&self) -> Result<(), GameError> {
-        lock(&self.desk.tray).ended.clone().map_or(Ok(()), Err)
+        self.ended.clone().map_or(Ok(()), Err)
     }
 
     pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
@@ -251,8 +254,9 @@ impl Screen {
     fn take_batch(&mut self) -> Result<bool, GameError> {
         let mut tray = lock(&self.desk.tray);
         let Some(Batch { parts, guess }) = tray.batches.pop_front() else {
-            self.is_ready &= tray.ended.is_none();
-            return tray.ended.clone().map_or(Ok(false), Err);
+            self.ended.clone_from(&tray.ended);
+            self.is_ready &= self.ended.is_none();
+            return self.check_open().map(|()| false);
         };
         drop(tray);
         (self.parts, self.is_guess_the_engines, self.guess) = (parts, guess.is_some(), guess);

@@ -138,17 +138,15 @@ impl Link for Visitor<'_> {
         let reading = self.client.read(self.now);
         self.is_drained = reading.is_none();
         let Some(reading) = reading else { return Ok(None) };
-        let had_origin = std::mem::replace(&mut memory.has_origin, true);
+        let is_gap =
+            matches!(reading, Reading::Item(Item { delivery: client::Delivery::Gap(_), .. }));
+        let needs_origin = !is_gap && !std::mem::replace(&mut memory.has_origin, true);
         Ok(Some(match reading {
             Reading::Snapshot { place, bytes, .. } => {
                 memory.agreed = Some((place, bytes.clone()));
                 Input::Origin(place, Some(bytes))
             }
-            Reading::Item(item)
-                if had_origin || matches!(item.delivery, client::Delivery::Gap(_)) =>
-            {
-                Input::Item(item)
-            }
+            Reading::Item(item) if !needs_origin => Input::Item(item),
             Reading::Item(item) => {
                 memory.queue.push_back(Input::Item(item));
                 Input::Origin(Bookmark::default(), None)

@@ -33,6 +33,9 @@ impl Feed {
     pub fn would_skip(&self, cursor: Cursor) -> Result<bool, GameError> {
         match self.last {
             Some(last) if last.count == cursor.count && last != cursor => Err(OTHER_HISTORY),
+            Some(last) if last.count > cursor.count && last.position() < cursor.position() => {
+                Err(OTHER_HISTORY)
+            }
             last => Ok(last.is_some_and(|it| it.count < cursor.count)),
         }
     }

@@ -13,8 +13,9 @@ use serde::Deserialize;
 
 use self::plain::{Plain, plain};
 use crate::game::{Clock, sections_of};
-use crate::record::{Player, Standing, Timer, TimerId};
+use crate::record::{Player, Standing};
 use crate::replica::Replica;
+use crate::timers::{Timer, TimerId};
 use crate::turns::{Outcomes, Runs, Turns};
 
 const PREFIX: &[u8] = b"murmuration game 1\n";
@@ -100,10 +101,7 @@ fn fill(mut replica: Replica, bytes: &[u8], manifest: &Manifest) -> Result<Heir,
     (head.version, head.position) = (more.version, old.position);
     (head.time_ms, head.timers_set) = (old.time_ms, old.timers_set);
     for ((id, (_, showdown)), json) in old.timers.into_iter().zip(timers) {
-        record.put_timer(
-            id,
-            &Timer { json, sponsor: None, delays: 0, ends_showdown: showdown.is_some() },
-        );
+        record.put_timer(id, &Timer { json, sponsor: None, ends_showdown: showdown.is_some() });
     }
     let mut runs = more.runs.into_iter();
     for (id, latest) in old.players {

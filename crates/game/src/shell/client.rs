@@ -129,7 +129,7 @@ impl ClientSession {
                     &news,
                 ));
             }
-            Request::Play(json) => json!(screen.play(checked_move(screen.view.manifest(), json)?)?),
+            Request::Play(json) => json!(screen.play(checked_move(screen, json)?)?),
             Request::Commit(name, value) => json!(
                 screen
                     .commit(&name, value.get().as_bytes(), client.status().time)

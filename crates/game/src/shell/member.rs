@@ -150,7 +150,7 @@ impl Table {
                 json!(true)
             }
             Request::Play(json) => {
-                json!(session.play(checked_move(session.view().manifest(), json)?)?)
+                json!(session.play(checked_move(&session.screen, json)?)?)
             }
             Request::Commit(name, value) => {
                 json!(session.commit(&name, value.get().as_bytes()).map(|()| true)?)

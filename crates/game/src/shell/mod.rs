@@ -38,7 +38,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::{PeerId, Topic};
-use murmuration_module::Manifest;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -121,7 +120,9 @@ fn keep_books(screen: &mut Screen, request: Request) -> Result<String, GameError
 }
 
 /// A move's bytes, unless the rules list their moves and none fits it.
-fn checked_move(manifest: Option<&Manifest>, json: Box<RawValue>) -> Result<Bytes, GameError> {
+fn checked_move(screen: &Screen, json: Box<RawValue>) -> Result<Bytes, GameError> {
+    // A game that is catching up may be on earlier rules than the move will meet.
+    let manifest = screen.view.manifest().filter(|_| screen.is_ready);
     let Some(moves) = manifest.and_then(|it| it.moves.as_ref()) else { return Ok(bytes_of(json)) };
     let fits = |(kind, value): (&Value, &Value)| match kind.as_str() {
         Some("integer") => {

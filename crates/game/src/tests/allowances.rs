@@ -11,13 +11,16 @@ use crate::envelope::{Body, Turn, wrap};
 /// Each rule counts itself. A turn of `spin`'s loop takes a few hundred steps.
 static BUSY: LazyLock<Bytes> = LazyLock::new(|| {
     class(
-        r#"static moves = { work: ["integer"], later: ["integer", "integer"], fork: [] };
+        r#"static moves = { work: ["integer"], later: ["integer", "integer"], fork: [], sow: ["integer"] };
         done = 0;
+        order = true;
         rung = 0;
         spin(turns) { for (let i = 0; i !== turns; i++); }
         work(ctx, turns) { this.spin(turns); this.done++; }
         later(ctx, ms, turns) { ctx.after(ms, "ring", turns); }
         ring(ctx, turns) { this.spin(turns); this.rung++; }
+        sow(ctx, count) { for (let i = 0; i < count; i++) ctx.after(1000, "reap", i); }
+        reap(ctx, i) { this.spin(2000); this.order &&= i === this.rung++ % 500; }
         fork(ctx) { this.spin(3000); ctx.after(1, "fork"); ctx.after(1, "fork"); }"#,
     )
 });
@@ -98,4 +101,32 @@ fn a_player_who_outruns_the_world_is_slowed_and_gets_the_outcomes_of_an_idle_one
         town.log.len() > moves
             && crate::library::STEPS_RUN.get() - before > 30 * Limits::RULE.steps
     );
+}
+
+#[test]
+fn timers_that_fall_due_together_keep_their_order_and_waste_no_steps() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    (0..8).for_each(|_| it.apply(PeerId([1; 32]), 0, r#"["sow",500]"#.into()));
+    let before = crate::library::STEPS_RUN.get();
+    it.wait_until(1000);
+    let (first, steps) =
+        (it.read(&["rung"]).as_u64().unwrap(), crate::library::STEPS_RUN.get() - before);
+    assert!(first < 2000, "the pools were never short");
+    it.wait_until(1000 + 4000 * (steps / first) / 450_000);
+    assert_eq!([it.read(&["rung"]), it.read(&["order"])], [Value::from(4000), true.into()]);
+    assert_eq!(it.record().next_timer(), None);
+}
+
+#[test]
+fn timers_that_a_cheater_has_left_behind_hold_up_no_later_move_or_timer() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    (0..3000).for_each(|key| {
+        it.apply(cheater(key), u64::from(key), format!(r#"["later",{},-1]"#, 4000 - key).into())
+    });
+    for round in 50..60 {
+        it.apply(PeerId([1; 32]), 100 * round, turn(2 * round, r#"["work",1000]"#));
+        it.apply(PeerId([1; 32]), 100 * round, turn(2 * round + 1, r#"["later",50,1000]"#));
+    }
+    it.wait_until(6000);
+    assert_eq!([it.read(&["done"]), it.read(&["rung"])], [10, 10]);
 }

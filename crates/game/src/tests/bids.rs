@@ -175,5 +175,5 @@ fn the_records_bytes_are_pinned() {
     }
     assert!(room.0.snapshot().starts_with(b"murmuration rules 1\n\x04\0\0"));
     let record = room.0.record().0.encode();
-    assert_eq!((record.len(), crc32fast::hash(&record)), (809, 335_335_937));
+    assert_eq!((record.len(), crc32fast::hash(&record)), (807, 169_574_357));
 }

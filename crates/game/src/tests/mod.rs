@@ -2,6 +2,7 @@
 
 mod allowances;
 mod bids;
+mod contexts;
 mod faults;
 mod patches;
 mod sim;

@@ -139,13 +139,15 @@ impl<G: Versions> Session<G> {
 
     /// Fails if the state could not be read.
     fn check(&self) -> Result<(), GameError> {
-        let read = self.newer.as_ref().and_then(OnceLock::get);
+        // A game that is catching up may pass through earlier rules than the screen knows.
+        let read = self.newer.as_ref().and_then(OnceLock::get).filter(|_| self.is_ready());
         read.and_then(|it| it.as_ref().err()).cloned().map_or(Ok(()), Err)
     }
 
     fn follow<'a>(&mut self, news: impl IntoIterator<Item = &'a News>) {
-        let may_have_new_rules =
-            news.into_iter().any(|it| matches!(it, News::Loaded(_) | News::Patched(_)));
+        let may_have_new_rules = news
+            .into_iter()
+            .any(|it| matches!(it, News::Loaded(_) | News::Patched(_) | News::Ready));
         self.node = self.json.node();
         let state = self.json.view().state();
         if may_have_new_rules || !state.store().is_same(self.source.store()) {

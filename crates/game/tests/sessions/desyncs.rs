@@ -15,10 +15,11 @@ fn sealed(node: &Node) -> u64 {
 fn pay_and_forge(player: &mut Player, others: &mut [&mut Player]) -> (Position, Bytes) {
     let newest = |it: &Player| it.node().snapshots().last().map(|it| it.position);
     let before = newest(player);
-    player.pay([777; 500]);
+    // One is due at every 500th position, once the log has grown by as much as the state.
+    player.pay(vec![777; if before.is_none() { 500 } else { 1000 }]);
     until!(player => {
         others.iter_mut().for_each(|it| it.update());
-        newest(player) > before && player.game.unsettled() == 0
+        newest(player) == Some(player.game.position()) && player.game.unsettled() == 0
     });
     let snapshot = player.node().read_snapshot(Position(0)).wait().unwrap().unwrap();
     let (mut bytes, at) =
@@ -99,7 +100,7 @@ fn a_peer_whose_own_snapshot_was_wrong_computes_it_again_from_the_last_agreed_on
 
     let mut bob: Player = Player::new(node);
     bob.pay([777]);
-    until!(ann, bob => ann.game.state().payments() == 1001 && bob.game.unsettled() == 0);
+    until!(ann, bob => ann.game.state().payments() == 1501 && bob.game.unsettled() == 0);
     assert!(
         bob.has_waited_for(Wait::Desync)
             && is_honest(&bob)
