@@ -161,6 +161,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1300](1300-the-game-layer.md) | The game layer | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 | [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
+| [4500](4500-a-rust-state-as-entries.md) | A Rust game's state as entries of JSON | Yes |
+| [4501](4501-moves-and-news-over-http.md) | Moves and news over HTTP | Yes |
 | [4600](4600-javascript-rules-in-a-module.md) | JavaScript rules in a module | Yes |
 | [4601](4601-a-screens-view-and-a-pages-engine.md) | A screen's view of the state, and a page's engine | Yes |
 

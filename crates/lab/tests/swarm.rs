@@ -174,6 +174,21 @@ fn real_clients_read_and_publish_through_the_router() {
 }
 
 #[test]
+fn real_peers_with_a_module_have_one_hash_through_a_crash() {
+    if !have_namespaces() {
+        return;
+    }
+    let crash = r#"fault = [{ name = "crash", at_s = 5, for_s = 1, on.random = 1, do.stop = { how = "crash" } }]"#;
+    let folder = folder_with(&format!("{CALM}{crash}"));
+    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/swarm-game.js");
+    fs::write(folder.path().join("game"), murmuration_script::build(rules).unwrap()).unwrap();
+    let run = "swarm scenario.toml --game game --report report.json";
+    assert!(lab(folder.path(), run).0.wait().unwrap().success());
+    let report = assert_sound(folder.path()).to_string();
+    assert!(report.contains("moves and refused 0;") && !report.contains("; 0 hashes"));
+}
+
+#[test]
 fn real_peers_keep_one_world_through_every_kind_of_fault() {
     if !have_namespaces() {
         return;

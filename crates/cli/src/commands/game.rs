@@ -24,6 +24,10 @@ pub struct Build {
     /// A Rust crate's folder, or a .js or .ts file whose default export extends Game
     rules: PathBuf,
 
+    /// Build this example of a Rust crate, in place of its library
+    #[arg(long, value_name = "NAME")]
+    example: Option<String>,
+
     /// Where to write the module
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -98,11 +102,13 @@ impl Build {
         );
         std::fs::create_dir_all(folder).with_context(cannot_write)?;
 
+        let example = self.example.as_deref();
         let module = match rules.extension().and_then(|it| it.to_str()) {
-            _ if rules.is_dir() => murmuration_rules::build(rules, None)?,
+            _ if rules.is_dir() => murmuration_rules::build(rules, example)?,
             _ if rules.ends_with("Cargo.toml") => {
-                murmuration_rules::build(&rules.with_file_name("."), None)?
+                murmuration_rules::build(&rules.with_file_name("."), example)?
             }
+            _ if example.is_some() => bail!("--example needs the folder of a Rust crate"),
             Some("js" | "mjs" | "ts" | "mts") => murmuration_script::build(rules)?,
             Some("rs") => bail!("name the crate's folder, which has its Cargo.toml"),
             _ => bail!(

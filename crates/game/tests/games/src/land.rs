@@ -26,3 +26,29 @@ impl<const PLOTS: u32> Rules for Land<PLOTS> {
         (*owner, *price) = (ctx.account.chars().take(8).collect(), *price + 1);
     }
 }
+
+/// The same map for `murmuration-lab swarm --game`, whose moves are `["put", NOISE]`.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(transparent)]
+pub struct Swarm(Land<SWARM_PLOTS>);
+
+const SWARM_PLOTS: u32 = 100_000;
+
+impl Rules for Swarm {
+    type Move = (String, String);
+    type Timer = ();
+
+    fn start(&mut self, ctx: &mut Context) {
+        self.0.start(ctx);
+    }
+
+    fn check(&self, _: &Context, _: &(String, String)) -> Result<(), Illegal> {
+        Ok(())
+    }
+
+    fn apply(&mut self, ctx: &mut Context, (_, noise): (String, String)) {
+        let plot =
+            noise.bytes().take(12).fold(0, |plot, it| (plot * 131 + u32::from(it)) % SWARM_PLOTS);
+        self.0.apply(ctx, (plot, false));
+    }
+}
