@@ -16,9 +16,6 @@ namespace Murmuration
 
 
 
-        [UnmanagedFunctionPointer(CallingConvention.Cdecl)]
-        internal delegate byte* murmuration_game_shell_delegate(byte* order);
-
 
 
         /// <summary>
@@ -203,13 +200,16 @@ namespace Murmuration
         internal static extern Code murmuration_stop(void* peer);
 
         /// <summary>
-        ///  A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
-        ///  Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
-        ///  until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
-        ///  verb `check` needs no `peer`.
+        ///  A call of the game layer, which plays the world's module of rules. The request and `*answer` are JSON, and that is
+        ///  valid until this thread's next call. `examples/market.c` is a whole game, and `crates/game/src/shell` has every call.
+        ///
+        ///  - The verb `open` begins a session, given `{}` or a `topic` and a cursor to resume `after`. `close` ends it.
+        ///  - `call` takes `"update"` once a frame, which gives the news. It also takes `{"play": ["claim", 7]}`,
+        ///    `{"get": {"path": ["land", 7], "predicted": true}}`, `rows`, `count`, `commit`, `activate` and `"hash"`.
+        ///  - `script` plays some steps on a module with no network, and needs no `peer`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_game", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
-        internal static extern Code murmuration_game(void* peer, byte* verb, byte* request, murmuration_game_shell_delegate shell, byte** answer);
+        internal static extern Code murmuration_game(void* peer, byte* verb, byte* request, byte** answer);
 
         /// <summary>
         ///  Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
@@ -313,6 +313,10 @@ namespace Murmuration
         ///  Whether to use a `rollbacks` of 0.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_rollbacks;
+        /// <summary>
+        ///  The path of the world's module of rules, from `murmuration game build`. NULL means none.
+        /// </summary>
+        public byte* game;
     }
 
     /// <summary>

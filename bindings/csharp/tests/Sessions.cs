@@ -48,7 +48,7 @@ static class Sessions
         Checked end = script.Wait(100).CheckDeterminism(Bank);
         Check(end.Outcomes.Select(it => it.Ok == true).SequenceEqual(Enumerable.Range(0, 8).Select(n => n == 0)), "only the first is taken");
         Check(Paid(end.State, Ann).SequenceEqual(new[] { 0 }) && end.State["other"].ToString() == "null", "the state is untouched");
-        Check(end.News.Any(it => it.Type == "failed" && ((string)it.Value).Contains("bank.js:")), "a failure names its line");
+        Check(end.Outcomes[6].Reason.Contains("bank.js:") && end.News.Count(it => it.Type == "told") == 1, "a failure names its line, and tells nothing");
     }
 
     static void MovesArePredictedAndOutlastCrashesAndAGuestFollowsAPatch()

@@ -1,7 +1,7 @@
 // Murmuration for C: one peer inside your game, on threads of its own.
 //
 // Start a peer, publish whenever you like, and call murmuration_poll every frame until it returns
-// MURMURATION_CODE_EMPTY. Only murmuration_game calls back, and only start, leave, stop and free block.
+// MURMURATION_CODE_EMPTY. Nothing calls back, and only start, leave, stop and free block.
 //
 // Strings are UTF-8 and end in NUL. The library copies what you pass in. A pointer that you pass is
 // either valid or NULL; a NULL that is not allowed is an error, never a crash. Any thread may call,
@@ -420,6 +420,8 @@ typedef struct {
   uint8_t rollbacks;
   // Whether to use a `rollbacks` of 0.
   bool has_rollbacks;
+  // The path of the world's module of rules, from `murmuration game build`. NULL means none.
+  const char *game;
 } MurmurationWorldSettings;
 
 // How to start a peer. Zero it, then set `data_dir` and one of `host`, `ticket` and `world_file`. With none of
@@ -710,14 +712,16 @@ MurmurationCode murmuration_leave(MurmurationPeer *peer);
 // thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_stop(MurmurationPeer *peer);
 
-// A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
-// Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
-// until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
-// verb `check` needs no `peer`.
+// A call of the game layer, which plays the world's module of rules. The request and `*answer` are JSON, and that is
+// valid until this thread's next call. `examples/market.c` is a whole game, and `crates/game/src/shell` has every call.
+//
+// - The verb `open` begins a session, given `{}` or a `topic` and a cursor to resume `after`. `close` ends it.
+// - `call` takes `"update"` once a frame, which gives the news. It also takes `{"play": ["claim", 7]}`,
+//   `{"get": {"path": ["land", 7], "predicted": true}}`, `rows`, `count`, `commit`, `activate` and `"hash"`.
+// - `script` plays some steps on a module with no network, and needs no `peer`.
 MurmurationCode murmuration_game(MurmurationPeer *peer,
                                  const char *verb,
                                  const char *request,
-                                 const char *(*shell)(const char *order),
                                  const char **answer);
 
 // Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
