@@ -83,6 +83,11 @@ impl<G: Versions> Session<G> {
         self.json.play(G::move_as_json(action).map_err(GameError::BadRequest)?.into())
     }
 
+    /// Waits until every move so far is synced, so that not even a power cut loses it.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        self.json.flush()
+    }
+
     /// Commits this player to a secret `value` in the open [showdown](crate::Context::showdown) of that name.
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
         self.json.commit(name, value)
@@ -96,6 +101,16 @@ impl<G: Versions> Session<G> {
     ) -> Result<MoveId, GameError> {
         let module = module.into().read().map_err(GameError::bad_request)?;
         self.json.activate(owner, Activation { module, rescue: false })
+    }
+
+    /// The same for a game that is stuck. Every game goes back to where this one stuck, and plays all later moves on the module.
+    pub fn rescue(
+        &mut self,
+        owner: &OwnerKey,
+        module: impl Into<ModuleSource>,
+    ) -> Result<MoveId, GameError> {
+        let module = module.into().read().map_err(GameError::bad_request)?;
+        self.json.activate(owner, Activation { module, rescue: true })
     }
 
     /// Takes what has come, and returns the news. Call it once a frame.
