@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: This peer stays behind its links. Check its downlink, CPU and disk.
 
+      - alert: MurmurationGameStuck
+        expr: murmuration_game_state{state=~"desync|rules|stopped"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: This peer's game gives no outcomes. Run `murmuration doctor` beside it.
+
       # A `late` gap leaves the world intact, so only `lost` alerts.
       - alert: MurmurationLostGap
         expr: increase(murmuration_gaps_total{reason="lost"}[10m]) > 0

@@ -44,7 +44,7 @@ About a third of Skyreach's code reads the RON and CBOR of stored native games. 
 `cargo rustc --crate-type cdylib` with a profile from the command line means that a game's manifest needs no settings. Overflow checks are a compiler flag, since a profile's can be overridden for one package.
 A cold build took 25 s with a prebuilt standard library, and 70 s with Debian's source.
 
-The demo must build with plain Rust, so Skyreach's module is in the repository. Its test plays 3,000 moves in both the module and the source, and so needs no WebAssembly compiler either.
+The demo must build with plain Rust, so Skyreach's module is in the repository. Its test plays 20,000 moves in both the module and the source, and so needs no WebAssembly compiler either.
 
 Skyreach itself visited every player at the end of each day. At about 10,000 steps a row, a world of 10,000 would have passed a rule's 50 million steps, and no day could ever have ended.
 The treasury now raises one dividend that players draw when they next act, and each day looks for the silent among 60 players.

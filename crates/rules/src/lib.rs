@@ -1,4 +1,4 @@
-//! A game's state and rules in Rust. `docs/game-layer.md` is the guide.
+//! A game's state and rules in Rust. `docs/rust-rules.md` is the guide.
 //!
 //! A library crate implements [`Rules`] and calls [`export!`], and `murmuration game build` makes a WebAssembly
 //! module of it. The same crate compiles natively, for its unit tests and for a screen that reads the typed state.
@@ -66,7 +66,7 @@ pub mod internal {
     pub use crate::run::{Effects, Refusal, manifest, run};
 }
 
-/// Reads a value from JSON as the rules do, which allows maps with any type of key.
+/// Reads a move, or what a rule has told, from a session's news. Unlike `serde_json`, it takes maps with any type of key.
 pub fn from_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
     json::read(json)
 }

@@ -9,6 +9,7 @@
 mod action;
 mod bot;
 mod economy;
+mod first;
 
 pub use action::{Action, Good};
 pub use bot::Bot;
@@ -17,7 +18,7 @@ pub use economy::{
     Tally,
 };
 
-murmuration_rules::export!(Economy);
+murmuration_rules::export!(murmuration_rules::Patched<first::First, Economy>);
 
 /// What `murmuration game build` makes of this crate. It is kept in the repository, so that building the demo takes
 /// no WebAssembly compiler.

@@ -116,16 +116,23 @@ fn bots_keep_every_market_busy_and_every_coin_accounted_for() {
 /// After a change of the rules, run `murmuration game build . --out skyreach.wasm` in this crate's folder.
 #[test]
 fn the_module_plays_as_the_source_does() {
-    let moves = bot_moves(3000);
-    let script = moves.iter().fold(Script::default(), |script, (who, it)| {
-        script.play(*who, it).wait(Duration::from_millis(10))
-    });
+    let moves = bot_moves(20_000);
+    // At 2,000 moves a second, for longer than the allowances' burst lasts.
+    let script = moves
+        .iter()
+        .zip([0, 1].into_iter().cycle())
+        .fold(Script::default(), |script, ((who, it), ms)| {
+            script.play(*who, it).wait(Duration::from_millis(ms))
+        });
     let (checked, mut economy) = (script.run(MODULE).unwrap(), Economy::default());
     let outcomes = moves.iter().map(|&(who, action)| match economy.play(who, action) {
         Ok(()) => Outcome::Taken,
         Err(why) => Outcome::Illegal(why.to_string()),
     });
-    assert_eq!(checked.outcomes, Vec::from_iter(outcomes));
+    outcomes
+        .zip(&checked.outcomes)
+        .enumerate()
+        .for_each(|(at, it)| assert_eq!(it.0, *it.1, "{at}"));
     assert_eq!(economy, checked.state);
 }
 

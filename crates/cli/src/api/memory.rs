@@ -9,7 +9,8 @@
 //! | Snapshots that are being [downloaded](super::downloads) | 256 | Some are broken off, or else 429 |
 //! | What all streams share: encoded lines, and what was read ahead | 32 | The oldest is dropped |
 //!
-//! The game's latest news takes up to 32 MiB more. A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
+//! The game's state and its latest news are the peer's own.
+//! A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,7 +73,7 @@ pub(super) async fn leave_room_for_the_game(
     next: Next,
 ) -> Response {
     let is_refused = request.extensions().get::<IsReader>().is_some()
-        && request.uri().path() == "/v1/events"
+        && matches!(request.uri().path(), "/v1/events" | "/v1/news" | "/v1/state")
         && api.memory.lasting.available_permits() < RESERVE_BYTES;
     if is_refused { used_up().into_response() } else { next.run(request).await }
 }

@@ -119,6 +119,11 @@ function councilWarning(council) {
   return "";
 }
 
+function gameWarning(game) {
+  const needsCare = ["stopped", "desync", "rules"].includes(game?.state);
+  return needsCare ? `The game gives no outcomes: ${game.reason}.` : "";
+}
+
 function drawStatus(status) {
   const { council } = status;
   const alive = status.links.filter((link) => link.alive).length;
@@ -132,7 +137,7 @@ function drawStatus(status) {
     "members-note": "this peer included",
     council: council.seats > 0 ? whole(council.seats) : "Unknown",
     "council-note": `quorum ${whole(council.quorum)}; this peer ${council.seated ? "sits" : "follows"}`,
-    warning: councilWarning(council),
+    warning: councilWarning(council) || gameWarning(status.game),
     checkpoint: status.checkpoint ?? "None yet",
     behind: whole(status.rounds_behind),
     "behind-note": `a round is ${status.round_ms} ms`,

@@ -132,6 +132,24 @@ fn a_native_games_state_and_timers_come_across_in_each_encoding() {
 }
 
 #[test]
+#[should_panic(expected = "it loads as another state")]
+fn known_issue_a_skipped_field_that_release_427adc4f_saved_loads_as_it_was() {
+    #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+    struct Plot {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rent: Option<u32>,
+        level: u32,
+        sales: Vec<u32>,
+    }
+    rules!(Plot, 1, |_, _, _action: ()| ());
+
+    let plot = Plot { rent: None, level: 1, sales: vec![7, 1, 5] };
+    let mut host = Host::<Plot>::over(State::default());
+    host.run_inheriting("migrate", r#"{"from":1}"#, postcard::to_stdvec(&plot).ok()).unwrap();
+    assert_eq!(host.read(), plot, "it loads as another state");
+}
+
+#[test]
 fn a_native_state_with_more_than_the_type_reads_is_refused() {
     let bytes = postcard::to_stdvec(&(BTreeMap::from([(1u32, 2u32)]), "more")).unwrap();
     let mut host = Host::<Third>::over(State::default());

@@ -63,7 +63,10 @@ fn any_calls_give_what_a_btree_map_gives() {
     let (mut host, mut model) = (Host::<Tables>::start(), Pair::<BTreeMap<u64, u32>>::default());
     for seed in 0..5000 {
         let told = host.play(&seed).unwrap().told.concat();
-        assert_eq!(serde_json::from_slice::<String>(&told).unwrap(), shuffle!(&mut model, seed));
+        assert_eq!(
+            murmuration_rules::from_json::<String>(&told).unwrap(),
+            shuffle!(&mut model, seed)
+        );
         assert_eq!(format!("{:?}", host.read()), format!("{model:?}"), "seed {seed}");
     }
     assert!(model.a.len() + model.b.len() > 10);
