@@ -140,7 +140,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
 
       host.close();
       host = new node.Session(host.peer, { topic: "south" });
-      await host.until(() => host.state.land[0] === buyer);
+      await host.until(() => host.state.land?.[0] === buyer);
       assert.deepEqual([host.state.coins[seller], host.state.coins[buyer], host.state.notes.length], [120, 60, 5]);
       for (const page of [ann, bob]) assert.equal(await page.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
     } finally {

@@ -1,6 +1,6 @@
 // Real daemons and a real Chromium, all on the loopback address.
 
-import { execFile, execFileSync, spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -15,6 +15,8 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 import { WebSocket, WebSocketServer } from "ws";
 
+import { buildGame } from "../../node/dist/src/index.js";
+
 const PROGRAM = process.env.MURMURATION ?? "murmuration";
 const PAGE = '<!doctype html><script type="importmap">{ "imports": { "murmuration-client": "/index.js" } }</script>';
 const folder = mkdtempSync(join(tmpdir(), "murmuration-browser-"));
@@ -26,8 +28,7 @@ export const newFolder = () => join(folder, String(folders++));
 /** The path of the module of a file in `rules`. */
 export function moduleOf(name) {
   const [rules, out] = [fileURLToPath(new URL(`rules/${name}.js`, import.meta.url)), join(folder, `${name}.wasm`)];
-  if (!existsSync(out)) execFileSync(PROGRAM, ["game", "build", rules, "--out", out], { stdio: "pipe" });
-  return out;
+  return existsSync(out) ? out : buildGame(rules, out);
 }
 
 export async function endAll() {
