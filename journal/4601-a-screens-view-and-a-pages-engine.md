@@ -20,5 +20,5 @@ A trial with a second host in JavaScript agreed with wasmtime, but it would have
 Compiling is synchronous. Chromium allows that up to 8 MiB, which no instrumented module may pass, and it compiles each function at its first use.
 A worker would keep rules off the page's thread, but `predicted` must answer within its call.
 
-Only a `WebAssembly.RuntimeError` is a rule's own trap. An engine that runs out of stack or memory throws something else, which ends the session with no outcome.
+Only a `WebAssembly.RuntimeError` is a rule's own trap. An engine that runs out of stack or memory throws something else, which stops the game with no outcome.
 One case looks the same as a rule's trap: the package's own WebAssembly traps while it answers a call, as when the page is out of memory. Its cell is then still borrowed, and that ends the client.

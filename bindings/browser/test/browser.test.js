@@ -170,7 +170,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
         return page;
       };
       const [sound, once, always] = [await play(0), await play(1), await play(1e9)];
-      const isTold = (page) => page.evaluate(() => news.includes("desync") && game.isReady);
+      const isTold = (page) => page.evaluate(() => news.includes("desync"));
       await sound.evaluate(() => Promise.all([game.moves.claim(0), game.moves.auction(0)]).then(() => game.commit("0", 30)));
       await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
       await sound.evaluate(() => game.moves.claim(1));
@@ -178,7 +178,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       await sound.evaluate(() => game.moves.claim(2));
       const state = (page) => page.evaluate(() => game.until(() => game.state.notes.length === 7).then(() => JSON.stringify(game.state.coins)));
       assert.equal(await state(once), await state(sound));
-      assert.equal(await isTold(sound), false);
+      assert.deepEqual([await isTold(sound), await always.evaluate(() => game.isReady)], [false, false]);
     } finally {
       host.close();
       await host.peer.stop();

@@ -52,7 +52,7 @@ describe("a page's engine", { concurrency: true, timeout: 400_000 }, () => {
     await assertSameAs(host, page);
   });
 
-  it("its own failure ends the session, and is no move's outcome", async () => {
+  it("its own failure stops the game, and is no move's outcome", async () => {
     const [host, page] = [await chatHost(), await chromium.tab()];
     const said = [];
     for (const fault of ["stack", "memory", "own trap"]) {
@@ -70,16 +70,15 @@ describe("a page's engine", { concurrency: true, timeout: 400_000 }, () => {
           return subarray.apply(this, range);
         };
       }, fault);
-      const first = () => play(page, host.printed.link);
-      if (fault === "memory") {
-        await page.evaluate(() => (globalThis.isFailing = true));
-        await assert.rejects(first(), /this machine cannot run the game's rules: RangeError: out of memory/);
-      } else {
-        await first();
-        said.push(fault);
-        const end = await page.evaluate((text) => ((globalThis.isFailing = true), game.on("error", () => {}).moves.say(text).catch(String)), fault);
-        assert.match(end, fault === "stack" ? /this machine cannot run the game's rules: RangeError/ : /the client has failed/);
-      }
+      if (fault !== "memory") said.push(fault);
+      const why = await page.evaluate(async ([link, fault]) => {
+        const game = new m.Session(await m.Client.join(link, { timeoutMs: 60_000 }));
+        const stop = new Promise((resolve) => game.on("error", resolve).on("news", (it) => /machine/.test(it.value) && resolve(it.value)));
+        if (fault !== "memory") await game.until(() => game.isReady);
+        globalThis.isFailing = true;
+        return String(await (fault === "memory" ? stop : Promise.race([stop, game.moves.say(fault).then(() => "settled", String)])));
+      }, [host.printed.link, fault]);
+      assert.match(why, fault === "own trap" ? /the client has failed/ : /this machine cannot run the game's rules: RangeError/);
       assert.deepEqual(await play(await chromium.load(page), host.printed.link), said);
       await assertSameAs(host, page);
       await chromium.load(page);
