@@ -18,8 +18,9 @@ use crate::replica::Stage;
 use crate::{GameError, Wait};
 
 pub(super) const UNCOVERED: &str = "moves have been made since the stored game's last snapshot, and native rules \
-    may have settled them. Run the earlier program, wait for a minute and make one move, so that it takes a snapshot \
-    that covers them, and stop it. Or activate with `rescue`, to play them again on the new rules";
+    may have settled them. Run the earlier program with no other player, wait for a minute (two for each MiB of a \
+    larger state) and make one move, so that it takes a snapshot that covers them. Stop it a few seconds later. Or \
+    activate with `rescue`, to play them again on the new rules";
 
 pub(super) struct Stuck {
     pub cause: Cause,

@@ -62,7 +62,8 @@ impl Shared {
         if has_played.is_none() {
             let folder = &node.options().data_dir;
             let was_marked = folder.join(HAS_GAME).exists();
-            let mut outbox = Outbox::open(folder, node.id(), self.topic.as_ref())?;
+            let mut outbox =
+                Outbox::open(folder, node.id(), self.topic.as_ref(), self.work.clone().into())?;
             outbox.enter(&node.world_name(), folder)?;
             (*lock(&self.desk.player.outbox), *has_played) = (outbox, Some(was_marked));
         }
@@ -99,7 +100,7 @@ impl Shared {
         orders: &mpsc::Receiver<Order>,
     ) -> Result<(), GameError> {
         self.lie_dormant()?;
-        let mut link = Member::new(self.clone(), self.open_outbox()?, !opening.is_daemon);
+        let mut link = Member::new(self.clone(), self.open_outbox()?, opening.is_daemon);
         let manner =
             Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);

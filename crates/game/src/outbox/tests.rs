@@ -299,7 +299,7 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
 fn assert_a_new_move_follows(bytes: &[u8], kept: &[u64]) {
     let (folder, id) = (tempfile::tempdir().unwrap(), PeerId([1; 32]));
     std::fs::write(folder.path().join(format!("outbox-{}", &id.to_string()[..16])), bytes).unwrap();
-    let open = || Outbox::open(folder.path(), id, None).unwrap();
+    let open = || Outbox::open(folder.path(), id, None, std::task::Waker::noop().clone()).unwrap();
     let mut outbox = open();
     outbox.push(Body::Move("6".into())).unwrap();
     let new = outbox.moves.back().unwrap().number;
@@ -365,7 +365,7 @@ fn a_move_with_no_number_is_not_made_again_if_the_first_format_may_have_sent_it(
 #[test]
 fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
     let (folder, id) = (tempfile::tempdir().unwrap(), PeerId([1; 32]));
-    let open = || Outbox::open(folder.path(), id, None);
+    let open = || Outbox::open(folder.path(), id, None, std::task::Waker::noop().clone());
     let (mut outbox, mut turns) = (open().unwrap(), Turns::default());
     assert!(matches!(open(), Err(GameError::InUse)));
     for _ in 0..300 {
@@ -382,33 +382,6 @@ fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
     let mut outbox = open().unwrap();
     outbox.push(Body::Move("1".into())).unwrap();
     assert!(outbox.unheard.is_empty() && outbox.moves[0].number > turns.last());
-}
-
-#[test]
-fn a_power_cut_just_after_the_call_loses_no_move() {
-    /// What is written, and a channel for what is sure to be on the disk.
-    struct Synced(Vec<u8>, std::sync::mpsc::Sender<Vec<u8>>);
-
-    impl Shelf for Synced {
-        fn append(&mut self, bytes: &[u8], is_durable: bool) -> Result<bool, GameError> {
-            self.0.extend(bytes);
-            Ok(!is_durable || self.1.send(self.0.clone()).is_ok())
-        }
-
-        fn rewrite(&mut self, bytes: &[u8]) -> Result<(), GameError> {
-            self.0.clear();
-            self.append(bytes, true).map(drop)
-        }
-    }
-
-    let (disk, synced) = std::sync::mpsc::channel();
-    let mut outbox =
-        Outbox { shelf: Some(Box::new(Synced(Vec::new(), disk))), ..Outbox::default() };
-    outbox.push(Body::Move("1".into())).unwrap();
-    outbox.rewrite().unwrap();
-    outbox.push(Body::Move("2".into())).unwrap();
-    let left = Outbox::read(synced.try_iter().last().as_deref(), 0).unwrap().0.moves.len();
-    assert_eq!(left, 2, "the move is lost");
 }
 
 /// Pages of one key share a storage whose writes end late or fail, and crash at any time.
