@@ -207,7 +207,7 @@ impl Link for Visitor<'_> {
     fn dispute(&mut self, stage: &mut Stage, game: &Game) -> Option<Dispute> {
         if self.memory.dispute.is_none() {
             let found = match &mut self.memory.audit {
-                Some(audit) if self.is_drained => audit.compare(self.client, stage),
+                Some(audit) if self.is_drained => audit.compare(self.client, stage, game),
                 Some(_) => None,
                 None => self.compare(game),
             };
