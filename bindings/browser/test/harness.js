@@ -31,6 +31,13 @@ export function moduleOf(name) {
   return existsSync(out) ? out : buildGame(rules, out);
 }
 
+/** A daemon's answer to a request of its API. */
+export async function ask({ data }, path, request = {}) {
+  const { api } = JSON.parse(readFileSync(join(data, "addresses.json"), "utf8"));
+  const headers = { authorization: `Bearer ${readFileSync(join(data, "api-token"), "utf8").trim()}` };
+  return (await fetch(`http://${api}/v1/${path}`, { headers, ...request })).json();
+}
+
 export async function endAll() {
   for (const end of endings.splice(0).reverse()) await end();
   rmSync(folder, { recursive: true });
