@@ -41,7 +41,7 @@ impl World {
         let world = Self::new();
         ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
         world.build("market", MARKET);
-        world.succeeds("world new --out world --round-ms 50 --game market.wasm");
+        world.succeeds("world new --friends --out world --round-ms 50 --game market.wasm");
         world
     }
 }
@@ -217,7 +217,7 @@ fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
     world.build("second", &second("this.land = old.land; this.turns = 50;"));
     world.fails("game activate broken.wasm --data a", "planted");
     world.fails("game activate market.js --data a", "game build");
-    world.succeeds("world new --out other");
+    world.succeeds("world new --friends --out other");
     world.fails("game activate second.wasm --data a --owner-key other.owner-key", "owner");
     assert_eq!(a.status()["game"]["version"], 1);
 
@@ -289,7 +289,7 @@ fn bad_rules_and_bad_modules_get_a_clear_error_and_leave_no_file() {
         ("cut.wasm", "not a module of rules"),
         ("empty.wasm", "not a module of rules"),
     ] {
-        world.fails(&format!("world new --out new --game {module}"), advice);
+        world.fails(&format!("world new --friends --out new --game {module}"), advice);
         world.fails(&format!("host --data host --api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --game {module}"), advice);
     }
     assert!(["out.wasm", "new", "host"].iter().all(|it| !world.path(it).exists()));
@@ -339,7 +339,7 @@ fn the_manuals_rust_crate_builds_with_no_flags_and_a_panic_names_no_path_of_this
     }
 
     ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
-    world.succeeds("world new --out world --round-ms 50 --game leases.wasm");
+    world.succeeds("world new --friends --out world --round-ms 50 --game leases.wasm");
     let peer = world.found("a").playing();
     assert_eq!(peer.play(json!(7))["ok"], true);
     let reason = peer.play(json!(u32::MAX))["reason"].take();
