@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, it } from "node:test";
 
 import * as node from "../../node/dist/src/index.js";
@@ -140,7 +141,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
 
       host.close();
       host = new node.Session(host.peer, { topic: "south" });
-      await host.until(() => host.state.land[0] === buyer);
+      await host.until(() => host.state.land?.[0] === buyer);
       assert.deepEqual([host.state.coins[seller], host.state.coins[buyer], host.state.notes.length], [120, 60, 5]);
       for (const page of [ann, bob]) assert.equal(await page.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
     } finally {
@@ -170,7 +171,7 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
         return page;
       };
       const [sound, once, always] = [await play(0), await play(1), await play(1e9)];
-      const isTold = (page) => page.evaluate(() => news.includes("desync") && game.isReady);
+      const isTold = (page) => page.evaluate(() => news.includes("desync"));
       await sound.evaluate(() => Promise.all([game.moves.claim(0), game.moves.auction(0)]).then(() => game.commit("0", 30)));
       await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
       await sound.evaluate(() => game.moves.claim(1));
@@ -178,10 +179,35 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       await sound.evaluate(() => game.moves.claim(2));
       const state = (page) => page.evaluate(() => game.until(() => game.state.notes.length === 7).then(() => JSON.stringify(game.state.coins)));
       assert.equal(await state(once), await state(sound));
-      assert.equal(await isTold(sound), false);
+      assert.deepEqual([await isTold(sound), await always.evaluate(() => game.isReady)], [false, false]);
     } finally {
       host.close();
       await host.peer.stop();
+    }
+  });
+
+  it("the tutorial's page trades with a member, by the tutorial's rules", async () => {
+    const block = (language) => readFileSync("../../docs/tutorial.md", "utf8").split(`\`\`\`${language}\n`)[1].split("```")[0];
+    const [folder, page] = [newFolder(), await chromium.tab()];
+    mkdirSync(folder);
+    writeFileSync(`${folder}/market.js`, block("js"));
+    const host = { game: node.buildGame(`${folder}/market.js`), presence: true };
+    const ann = new node.Session(await node.Peer.start({ dataDir: `${folder}/ann`, host, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" }));
+    try {
+      assert.ok((await ann.moves.sell(4)).ok);
+      await page.route("**/index.html", (it) => it.fulfill({ contentType: "text/html", body: block("html") }));
+      await page.goto(`${page.url()}index.html#${await ann.peer.ticket()}`);
+      page.setDefaultTimeout(90_000);
+      await page.getByText("You have 20 coins.").waitFor();
+      for (const text of ["and has 6 ore", "No: there is no ore"]) {
+        await page.getByRole("button", { name: "Buy" }).click();
+        await page.getByText(text).waitFor();
+      }
+      await page.getByText("You have 16 coins.").waitFor();
+      await ann.until(() => ann.state.coins[ann.account] === 24);
+    } finally {
+      ann.close();
+      await ann.peer.stop();
     }
   });
 
