@@ -7,7 +7,8 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { ask, build, daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
+import { buildGame } from "../../node/dist/src/index.js";
+import { ask, daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
 
 const SEEDS = process.env.SEEDS?.split(",").map(Number) ?? [1, 2, 3];
 const [RULES, BURSTS, MOVES_EACH] = [24, 4, 160];
@@ -68,7 +69,7 @@ describe("generated rules", { concurrency: true, timeout: 600_000 }, () => {
     const [random, folder] = [dice(seed), newFolder()];
     mkdirSync(folder);
     writeFileSync(join(folder, "rules.js"), generate(random));
-    const host = await daemon("host", "--game", build(join(folder, "rules.js"), join(folder, "rules.wasm")));
+    const host = await daemon("host", "--game", buildGame(join(folder, "rules.js")));
     const rejoin = () => daemonIn(join(folder, "guest"), "join", host.printed.ticket, "--follow-only");
     const pages = [await chromium.tab(), await chromium.tab()];
     await openGame(pages[0], host.printed.link);
