@@ -131,7 +131,7 @@ async def keep_calls_open(peer):
 async def read(peer, after, role, query=None, refusals=None):
     """Yields the items of one connection, and notes each."""
     world, reader = peer.world, None
-    path = f"/v1/events?{query or f'after={after}'}"
+    path = f"/v1/events?allow_gaps=true&{query or f'after={after}'}"
     async with aclosing(wire.lines(peer.address(), path, peer.token(), refusals)) as lines:
         async for line in lines:
             item = json.loads(line)

@@ -95,7 +95,7 @@ class Peer:
 
     def read(self, query="after=0"):
         end, items = self.status()["position"], []
-        with self.open("GET", f"/v1/events?{query}") as reply:
+        with self.open("GET", f"/v1/events?allow_gaps=true&{query}") as reply:
             assert reply.status == 200, reply.read()
             while not items or items[-1]["position"] < end:
                 item = json.loads(reply.readline().strip() or '{"type": "none"}')
@@ -191,7 +191,7 @@ class World:
         for peer in self.running:
             path = "/v1/snapshots/{position}?history={history}&checksum={checksum}".format(**place)
             assert peer.ask("PUT", path, json.dumps(place))[0] in (200, 204)
-            assert peer.ask("PUT", "/v1/cursors/game", json.dumps(place))[0] in (200, 204)
+            assert peer.ask("PUT", "/v1/cursors/game", json.dumps(place | {"generation": 0}))[0] in (200, 204)
         time.sleep(2)
 
     def go_on(self, binary, peers=None, *flags):

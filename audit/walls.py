@@ -70,7 +70,7 @@ async def server_sent_events(world, peer):
 
 async def durable_state(world, peer):
     async def commit(position):
-        body = json.dumps({"position": position}).encode()
+        body = json.dumps({"position": position, "generation": 0}).encode()
         return await peer.ask("PUT", "/v1/cursors/audit", body, JSON)
 
     position, token = peer.position, peer.token()

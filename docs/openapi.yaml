@@ -65,8 +65,11 @@ paths:
         remembers a key for at least ten minutes of the world's time, even if it loses
         its log; while it has 131,072 such keys it refuses new ones as `busy`, but all the numbered keys of a run count as one. Keys belong to its identity. After a restart, until it has seen what became of its
         earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
-        call says that the key is new.
+        call says that the key is new. Give `after` with a retry that may come later than ten minutes.
       parameters:
+        - name: after
+          in: query
+          schema: { $ref: "#/components/schemas/FirstUse" }
         - name: topic
           in: query
           schema: { $ref: "#/components/schemas/Topic" }
@@ -119,8 +122,9 @@ paths:
       description: |
         An endless stream of items. Give `after` or `cursor`. To resume, ask again with `after` set
         to the `place` of the last item that had one: nothing comes twice and
-        nothing is skipped. History past retention is one `lost` gap. If the peer has not reached
-        `after` yet, the stream waits. A slow reader never slows the peer.
+        nothing is skipped. History past retention is one `lost` gap. The stream then ends with the `refusal`
+        `lost`, and asking again after the gap's place gets 409. Load a snapshot and resume after its place, or
+        give `allow_gaps`. If the peer has not reached `after` yet, the stream waits. A slow reader never slows the peer.
 
         If the owner's recovery has given up an event that the reader has had, the stream ends with a `given_up` gap,
         and asking again gets 409. It also ends with that gap if the place is known to follow other events.
@@ -136,6 +140,7 @@ paths:
         - $ref: "#/components/parameters/Checksum"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Clock"
+        - $ref: "#/components/parameters/AllowGaps"
         - name: Last-Event-ID
           in: header
           description: Overrides `after` and `cursor`. `EventSource` sends it when it reconnects.
@@ -157,6 +162,7 @@ paths:
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
             peer's world has not heard of that history. `checksum_needed`: a recovery or a trusted
             folder has made the position ambiguous, and it came with no checksum that this peer can compare.
+            `lost`: the place is that of a `lost` gap, which ends at `through`.
           content: *error
         "429": { $ref: "#/components/responses/NoRoom" }
         "503": { $ref: "#/components/responses/CursorsUnknown" }
@@ -263,6 +269,7 @@ paths:
         - $ref: "#/components/parameters/Checksum"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Clock"
+        - $ref: "#/components/parameters/AllowGaps"
       security: [token: [], query_token: []]
       responses:
         "101": { description: The WebSocket is open. }
@@ -326,10 +333,6 @@ paths:
         or with the answer to its last commit. Then 200 means that the cursor is at this place, and
         `cursor_moved` that it was deleted, went back, or is further on. A repeated call does no harm.
 
-        A commit with no `generation` counts in the one in which its request arrived. If the cursor is
-        further on, it stays there, and the answer is 200 with that later place. Such a commit cannot create a
-        cursor that was deleted, and gets `cursor_moved`.
-
         The peer refuses a place that it cannot vouch for, as a stream would. A cursor goes back only from a
         place that was given up. To start over from any other, delete it.
         The cursors of another world in the same folder are ignored.
@@ -340,7 +343,8 @@ paths:
           application/json:
             schema:
               type: object
-              description: Give `place`, or else `position` with its history and checksum. An item will do.
+              description: Give `place`, or else `position` with its history and checksum.
+              required: [generation]
               properties:
                 place: { $ref: "#/components/schemas/Place" }
                 history: { type: [integer, "null"], description: That of the item with this position. }
@@ -879,6 +883,11 @@ components:
       in: query
       description: Send a `time` item whenever the world's time has moved and there is nothing else to send.
       schema: { type: boolean, default: false }
+    AllowGaps:
+      name: allow_gaps
+      in: query
+      description: Go on past `lost` gaps, for a reader that needs no whole history.
+      schema: { type: boolean, default: false }
     Cursor:
       name: cursor
       in: query
@@ -991,6 +1000,12 @@ components:
         id: { $ref: "#/components/schemas/EventId" }
         position: { $ref: "#/components/schemas/Position" }
 
+    FirstUse:
+      type: integer
+      minimum: 0
+      description: |
+        For a retry, a position that was delivered before its key was first used. If the peer has forgotten that far
+        back, it answers 504 and makes no second event.
     Publication:
       type: object
       required: [payload]
@@ -998,6 +1013,7 @@ components:
         topic: { $ref: "#/components/schemas/Topic" }
         payload: { $ref: "#/components/schemas/Payload" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        after: { $ref: "#/components/schemas/FirstUse" }
 
     Fate:
       type: object
@@ -1130,9 +1146,10 @@ components:
         wake at one place everywhere, run each timer just before the first item of any type whose `time_ms`
         has reached it, and give it its own time.
       type: object
-      required: [type, time_ms]
+      required: [type, time_ms, place]
       properties:
         type: { const: time }
+        place: { $ref: "#/components/schemas/Place" }
         time_ms: { $ref: "#/components/schemas/WorldTime" }
 
     Desync:
@@ -1163,7 +1180,8 @@ components:
       required: [type, error, message]
       properties:
         type: { const: refusal }
-        error: { type: string, description: "`checksum_needed`, `unknown_history` or `disk`." }
+        error: { type: string, description: "`lost`, `checksum_needed`, `unknown_history` or `disk`." }
+        through: { $ref: "#/components/schemas/Count" }
         message: { type: string }
         retry_after_ms: { $ref: "#/components/schemas/Count" }
 

@@ -790,3 +790,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
 - [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum
 - [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085
+- [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
+- [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
+- [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation

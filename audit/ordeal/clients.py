@@ -304,7 +304,7 @@ class Clients:
         elif how == "cursor":
             query = f"cursor={reader}"
         began, run = self.now(), peer.run
-        reply, stream = await peer.api.open(f"/v1/events?{query}", headers)
+        reply, stream = await peer.api.open(f"/v1/events?allow_gaps=true&{query}", headers)
         if reply.status in (UNSENT, BROKEN):
             return
         self.write(
@@ -375,18 +375,16 @@ class Clients:
     async def consume(self, peer):
         """A consumer with no storage but a named cursor."""
         dice, path = self.dice("cursor", peer.name), "/v1/cursors/ordeal"
-        creation = {}  # Only a commit that names its generation creates a cursor that was deleted.
+        known = {}  # The generation that the cursor had when it was last heard of.
 
         async def ask(method, place=None):
             parts = {**dict(zip(("position", "history", "checksum"), place or ())), "place": self.opaque(place)}
-            body = json.dumps(parts | creation).encode() if place else b""
+            body = json.dumps(parts | known).encode() if place else b""
             began, reply = self.now(), await peer.api.request(method, path, body)
             row = dict(t0=began, peer=peer.name, method=method, status=reply.status, sent=place)
             self.write("cursor", **row, position=reply.json.get("position", 0))
-            if reply.status == 404:
-                creation["generation"] = reply.json["generation"]
-            elif reply.status == 200:
-                creation.clear()
+            if "generation" in reply.json:
+                known["generation"] = reply.json["generation"]
             return reply
 
         while await peer.up.wait():

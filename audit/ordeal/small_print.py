@@ -58,7 +58,7 @@ async def small_print(w):
     await w.start(odd)
     await w.owe("P27", "starts that were refused", peers, 30)
 
-    place = json.dumps({"position": 1}).encode()
+    place = json.dumps({"position": 1, "generation": 0}).encode()
     made = [(await peer.api.request("PUT", f"/v1/cursors/c{it}", place)).status for it in range(257)]
     expect("P49", "257 cursors", [made.count(200), made[-1]], [256, 409])
     sockets = [await peer.api.socket() for _ in range(65)]

@@ -819,7 +819,7 @@ async def walls(w):
     expect("P19", "a key with another payload", reuse, 409)
     too_many = [clients.message(peer) for _ in range(1001)]
     expect("P19", "a batch of 1,001", (await clients.post_batch(peer, too_many))[0], 413)
-    ahead = json.dumps({"position": 10**6}).encode()
+    ahead = json.dumps({"position": 10**6, "generation": 0}).encode()
     expect("P22", "a cursor past the peer", await status("PUT", "/v1/cursors/a", ahead), 409)
 
     gets = "/v1/status /v1/history /v1/events?after=0 /v1/keys/a /v1/socket /v1/cursors /v1/cursors/a"

@@ -55,7 +55,7 @@ def repeat(post: Callable[[], float], per_s: int, seconds: int) -> list[float]:
 def read(daemon: Daemon, readers: int, seconds: int) -> list[int]:
     """Follows so many streams, and returns how many bytes each has had."""
     host, port = daemon.addresses["api"].split(":")
-    request = f"GET /v1/events?after=0&access_token={daemon.token} HTTP/1.1\r\nHost: {host}\r\n\r\n"
+    request = f"GET /v1/events?after=0&allow_gaps=true&access_token={daemon.token} HTTP/1.1\r\nHost: {host}\r\n\r\n"
     links, counts, buffer = selectors.DefaultSelector(), [0] * readers, bytearray(1 << 20)
     for number in range(readers):
         link = socket.create_connection((host, int(port)))

@@ -63,7 +63,7 @@ class Witness(threading.Thread):
 
     def __init__(self, daemon: Daemon) -> None:
         super().__init__(daemon=True)
-        self.stream = daemon.get("/v1/events?after=0")
+        self.stream = daemon.get("/v1/events?after=0&allow_gaps=true")
         self.numbers: list[int] = []
         self.by_minute: Counter[int] = Counter()
         self.start()

@@ -29,7 +29,7 @@ const REQUESTS: &[[&str; 3]] = &[
     ["GET /v1/events?after=1&cursor=c", "", ""],
     ["GET /v1/events?access_token=t", "Accept: text/event-stream\r\nLast-Event-ID: 1\r\n", ""],
     ["GET /v1/socket?after=1", UPGRADE, PUBLICATION],
-    ["PUT /v1/cursors/c", "", r#"{"position":0}"#],
+    ["PUT /v1/cursors/c", "", r#"{"position":0,"generation":0}"#],
     ["GET /v1/cursors/c", "", ""],
     ["DELETE /v1/cursors/c", "", ""],
     ["PUT /v1/snapshots/1", "", "state"],

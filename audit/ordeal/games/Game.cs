@@ -39,6 +39,7 @@ static class Game
             WorldFile = words[0], DataDir = words[1], Listen = words[2], Join = words[3].Split(' '), NoPortMapping = true,
             After = ulong.Parse(words[4]), History = ulong.Parse(words[5]), Checksum = uint.Parse(words[6]),
         });
+        peer.AllowGaps();
         Task input = Task.Run(() =>
         {
             for (string line; (line = Console.ReadLine() ?? "leave") != "leave";) Call(line.Split(' '));

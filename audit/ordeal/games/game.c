@@ -55,6 +55,7 @@ int main(int count, char **words) {
         .checksum = strtoul(words[7], NULL, 10),
     };
     must(murmuration_start(&options, &peer));
+    must(murmuration_allow_gaps(peer));
     pthread_t input;
     pthread_create(&input, NULL, obey, NULL);
     for (MurmurationItem it;;) {

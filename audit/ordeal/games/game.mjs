@@ -12,7 +12,7 @@ const say = (...words) => console.log(words.join(" "));
 
 async function read() {
   try {
-    for await (const it of peer.events({ position, history, checksum: checksum || undefined })) {
+    for await (const it of peer.events({ position, history, checksum: checksum || undefined }, { allowGaps: true })) {
       const where = [it.position, it.history, it.checksum, it.time_ms];
       if (it.type === "event") say("event", ...where, it.broadcaster, it.payload.toString("hex"));
       else if (it.type === "presence") say(it.joined ? "joined" : "left", ...where, it.peer);

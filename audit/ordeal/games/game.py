@@ -20,7 +20,7 @@ def say(*words):
 
 def read():
     try:
-        for it in peer.events(*map(int, place)):
+        for it in peer.events(*map(int, place), allow_gaps=True):
             if isinstance(it, m.Event):
                 say("event", it.position, it.history, it.checksum, it.time_ms, it.broadcaster, it.payload.hex())
             elif isinstance(it, m.Presence):

@@ -49,6 +49,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let topics = Topics::new(topic.parse()).ok().filter(|_| topic != "-");
     let transports = if way == "udp" { Transports::Encrypted } else { Transports::WebSocket };
     let client = Client::spawn(Config { link: link.parse()?, identity, start, topics }, transports);
+    client.allow_gaps();
+    client.ignore_time();
     let (caller, runtime) = (client.clone(), Handle::current());
     std::thread::spawn(move || {
         stdin().lines().map_while(Result::ok).for_each(|line| obey(&caller, &runtime, &line))

@@ -19,7 +19,9 @@ export interface ClientOptions extends KeyOptions {
   /** The owner's certificate for `playerId()`, if the world asks for one. */
   certificate?: string;
   transports?: Transports;
-  /** The reader acts on `time` items, so the client ends with `given_up` if the world takes one back. A session sets this. */
+  /** Read on past a `lost` gap. Otherwise the read after one ends the client with `lost`. */
+  allowGaps?: boolean;
+  /** The client ends with `given_up` if the world takes back the time of a `time` item, unless this is false. */
   heedTime?: boolean;
   /** How long `join` may go without a gateway, or without getting any further. By default those are 10 s and 30 s. */
   timeoutMs?: number;
@@ -104,8 +106,9 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     this.stopped = new Promise((resolve) => (this.#tellStopped = resolve));
     // The last visit's link names later trustees and more gateways.
     const [last, renewed] = JSON.parse(this.#shelf.get("link") || "[]");
-    const { certificate, topics, start = "snapshot", heedTime } = options;
-    const join = { link: last === given ? renewed : given, certificate, topics, start: String(start), heed_time: Boolean(heedTime) };
+    const { certificate, topics, start = "snapshot", heedTime = true, allowGaps } = options;
+    const reading = { topics, start: String(start), heed_time: Boolean(heedTime), allow_gaps: Boolean(allowGaps) };
+    const join = { link: last === given ? renewed : given, certificate, ...reading };
     const [id, world] = wasm({ join }, Uint8Array.of(...key, ...random())).ok;
     [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
     this.#bell.port1.onmessage = () => this.#turn();

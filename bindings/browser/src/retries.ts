@@ -8,6 +8,8 @@ const LIFE_S = 630;
 const ITEMS = 256;
 /** That is as many as the world remembers, in under half of Chromium's quota. */
 const KEYS_PER_ITEM = 256;
+/** The latest 4,096 or so stay however old they are, so that a late retry ends as unknown and makes no second event. */
+const LASTING_KEYS_PER_ITEM = 16;
 
 type Use = [hash: string, round: number, dateS: number];
 
@@ -29,7 +31,8 @@ export class UsedKeys {
   #change(item: number, change: (uses: Use[]) => Use[]): void {
     const name = `keys:${item}`;
     const before = this.shelf.get(name);
-    const uses = change((JSON.parse(before || "[]") as Use[]).filter((it) => it[2] + LIFE_S > Date.now() / 1000));
+    const stays = (it: Use, index: number, all: Use[]): boolean => all.length - index <= LASTING_KEYS_PER_ITEM || it[2] + LIFE_S > Date.now() / 1000;
+    const uses = change((JSON.parse(before || "[]") as Use[]).filter(stays));
     const after = uses.length > 0 ? JSON.stringify(uses) : "";
     if (after !== before) this.shelf.set(name, after);
   }

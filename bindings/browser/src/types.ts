@@ -30,7 +30,7 @@ export interface Time extends Placed {
   type: "time";
 }
 
-/** No gateway retains positions `after + 1` to `through`. */
+/** No gateway retains positions `after + 1` to `through`. The next read fails, unless gaps are allowed. */
 export interface LostGap extends Placed {
   type: "gap";
   reason: "lost";

@@ -15,6 +15,32 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
   before(async () => (chromium = await openBrowser()));
   after(endAll);
 
+  it("a page reads no further than a lost gap, unless it allows gaps", async () => {
+    const [host, page] = [await daemon("host", "--retention-mib", "1"), await chromium.tab()];
+    const publish = () => host.run("publish", "x".repeat(16_000)).catch(() => {});
+    await until(async () => (await Promise.all(Array.from({ length: 16 }, publish)), (await host.status()).retained_after > 0));
+    await stop(host, "SIGTERM");
+    const { printed, run } = await daemonIn(host.data, "host");
+    await run("publish", "last");
+    const read = (options) =>
+      page.evaluate(async ([link, options]) => {
+        const [client, seen] = [await m.Client.join(link, { timeoutMs: 60_000, ...options }), []];
+        try {
+          for await (const { type, place } of client) {
+            if (type === "gap") globalThis.gap = place;
+            if (type !== "time" && seen.push(type) && type === "event") break;
+          }
+        } catch (error) {
+          seen.push(error.cause);
+        }
+        return client.close(), seen;
+      }, [printed.link, options]);
+    assert.deepEqual(await read({}), ["gap", "lost"]);
+    const start = await page.evaluate(() => gap);
+    assert.deepEqual(await read({ start }), ["lost"]);
+    assert.deepEqual(await read({ start: 0, allowGaps: true }), ["gap", "event"]);
+  });
+
   it("a game goes back when its host does, and plays on", async () => {
     const [first, backup, page] = [await daemon("host"), newFolder(), await chromium.tab()];
     await play(page, first.printed.link);
@@ -48,7 +74,13 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
       return { from: low < 128 ? low : low - 128 + 128 * high, retry: await pay() };
     };
     const first = await page.evaluate(visit, printed.link);
-    const second = await (await chromium.load(page)).evaluate(visit, printed.link);
+    // The second visit is an hour later.
+    await (await chromium.load(page)).evaluate(() => {
+      for (const [name, uses] of Object.entries(localStorage).filter((it) => it[0].startsWith("murmuration:keys:") && it[1])) {
+        localStorage.setItem(name, JSON.stringify(JSON.parse(uses).map(([hash, round, dateS]) => [hash, round, dateS - 3600])));
+      }
+    });
+    const second = await page.evaluate(visit, printed.link);
     assert.ok(0 < second.from && second.from <= first.from, JSON.stringify([first, second]));
     assert.equal(first.retry, "Unknown");
   });

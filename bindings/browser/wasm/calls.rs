@@ -5,7 +5,9 @@ use murmuration_chain::topics::{MAX_TOPICS, Topics};
 use murmuration_chain::types::{
     Certificate, Date, Founding, Identity, Position, Post, Round, Time,
 };
-use murmuration_client::{Client, Config, ConnectionId, Link, Output, Start, TlsKey};
+use murmuration_client::{
+    Client, Config, ConnectionId, Delivery, Item, Link, Output, Reading, Start, TlsKey,
+};
 use murmuration_game::MoveId;
 use murmuration_game::shell::{ClientSession, Shell};
 use serde::Deserialize;
@@ -61,6 +63,7 @@ struct Join {
     topics: Option<Vec<String>>,
     start: String,
     heed_time: bool,
+    allow_gaps: bool,
 }
 
 #[derive(Default)]
@@ -137,8 +140,11 @@ impl Joined {
             Config { link, identity: identity.clone(), start, topics: topics.transpose()? };
         let founding = config.link.founding;
         let mut client = Client::new(config, secret(rest)?.0, now);
-        if join.heed_time {
-            client.heed_time();
+        if !join.heed_time {
+            client.ignore_time();
+        }
+        if join.allow_gaps {
+            client.allow_gaps();
         }
         Ok(Self { client, founding, identity, tls, has_topics, game: None })
     }
@@ -162,10 +168,17 @@ impl Joined {
             Call::Closed(id) => client.handle_closed(now, ConnectionId(id)),
             Call::Turn(date) => return Ok(self.turn(now, Date(date), blobs)),
             Call::Read => {
-                let readings = std::iter::from_fn(|| client.read(now)).take(ITEMS_AT_ONCE);
-                return Ok(readings
-                    .map(|it| report::reading(it, self.has_topics, blobs))
-                    .collect());
+                let mut items = Vec::new();
+                while let Some(reading) = client.read(now) {
+                    // The read after a gap may end the client, so the page sees the gap first.
+                    let is_gap =
+                        matches!(reading, Reading::Item(Item { delivery: Delivery::Gap(_), .. }));
+                    items.push(report::reading(reading, self.has_topics, blobs));
+                    if is_gap || items.len() == ITEMS_AT_ONCE {
+                        break;
+                    }
+                }
+                return Ok(items.into());
             }
             Call::KeyUse(key) => {
                 let hash =
@@ -211,6 +224,8 @@ impl Joined {
                     seed,
                 )?;
                 client.heed_time();
+                // The game goes to a snapshot by itself, unless a gap is from before its own.
+                client.allow_gaps();
                 self.game = Some(game);
             }
             Call::Id | Call::Join(_) | Call::Game => return Err(bad_request("no game is open")),

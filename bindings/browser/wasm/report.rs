@@ -53,6 +53,7 @@ impl From<Ended> for Problem {
             Ended::GivenUp(_) => "given_up",
             Ended::UnknownHistory => "unknown_history",
             Ended::ChecksumNeeded(_) => "checksum_needed",
+            Ended::Lost(_) => "lost",
             Ended::TooOld | Ended::TurnedAway(Fault::OtherVersion(_)) => "too_old",
             Ended::TurnedAway(Fault::Refused(Refusal::Barred(_))) => "barred",
             Ended::TurnedAway(_) => "other_world",

@@ -239,10 +239,10 @@ namespace Murmuration
         public ulong Stands { get; }
     }
 
-    /// <summary>This peer lacks events of a showdown. Load a snapshot from <see cref="Through"/> on.</summary>
+    /// <summary>The stream or a showdown lacks events. Load a snapshot from <see cref="Through"/> on.</summary>
     public sealed class LostException : MurmurationException
     {
-        internal LostException(ulong through) : base(ErrorCode.Lost, $"this peer lacks events of the showdown; load a snapshot at or after position {through}") { Through = through; }
+        internal LostException(string message, ulong through) : base(ErrorCode.Lost, message) { Through = through; }
 
         /// <summary>The oldest position that will do.</summary>
         public ulong Through { get; }

@@ -1,4 +1,4 @@
-// A peer that stops while its game waits for a snapshot. Run it in an empty directory.
+// No event follows a lost gap, unless the game allows that. Run it in an empty directory.
 
 using System;
 using System.Collections.Generic;
@@ -23,6 +23,17 @@ static class Gaps
             while (peer.Status.State != State.Stopped) Thread.Sleep(2);
             peer.LoadSnapshot(1);
             if (Frames(peer, Task.Delay(500)).Contains(Kind.Event)) throw new Exception("Broken: events came after a gap, with no snapshot");
+        }
+        using (var peer = new Peer(options))
+        {
+            try { Frames(peer, Task.Delay(60000)); throw new Exception("Broken: a game that ignores a gap reads on"); }
+            catch (LostException lost) when (lost.Through > 0) { }
+            // A game that finds no snapshot polls on until it asks again.
+            peer.LoadSnapshot(1);
+            while (!peer.Poll().Any(it => it.Kind == Kind.LostGap)) Thread.Sleep(2);
+            if (Frames(peer, Task.Delay(500)).Count > 0) throw new Exception("Broken: items came after a gap, with no snapshot");
+            peer.AllowGaps();
+            while (!peer.Poll().Any(it => it.Kind == Kind.Event)) Thread.Sleep(2);
         }
         Console.WriteLine("Gaps work in C#.");
     }

@@ -1,6 +1,6 @@
 /** Wake-ups, the list of players, and showdowns. */
 
-import type { Item } from "./types.js";
+import { type Item, parsePlace, type Place } from "./types.js";
 
 /** One reader of a peer's stream. */
 export interface Stream extends AsyncGenerator<Item, void> {
@@ -12,18 +12,39 @@ export interface Stream extends AsyncGenerator<Item, void> {
   wakeAt(timeMs: number): void;
 }
 
-/** Places the game's wake-ups among `items`, whose own `time` items only move the clock. */
-export function withWakeUps(items: AsyncGenerator<Item, void>): Stream {
+/** How to read a stream. A signal alone stands for `{ signal }`. */
+export interface StreamOptions {
+  /** Ends the stream. */
+  signal?: AbortSignal;
+  /** Read on past a `lost` gap, for a reader that needs no whole history. Otherwise the next read throws `Lost`. */
+  allowGaps?: boolean;
+}
+
+/** Reads a peer's items. `place` gives that of the last one which the game has had, to connect again. */
+type Read = (place: () => Place, options: StreamOptions) => AsyncGenerator<Item, void>;
+
+/** A place with the time that its reader has been told since, which follows its `~`. */
+function withTime(given: Place, timeMs: number): string {
+  const { place, history, checksum } = parsePlace(given);
+  const [start, told = 0] = String(place).split("~");
+  return `${start}${history == null ? "" : `@${history}`}${checksum ? `:${checksum}` : ""}~${Math.max(Number(told), Math.floor(timeMs))}`;
+}
+
+/** Places the game's wake-ups among the peer's items, whose own `time` items only move the clock. */
+export function withWakeUps(place: Place, how: AbortSignal | StreamOptions, read: Read): Stream {
+  const items = read(() => place, "aborted" in how ? { signal: how } : how);
   const wakeUps: number[] = [];
   let now = 0;
   function* due(): Generator<Item> {
-    while (wakeUps[0] <= now) yield { type: "time", time_ms: wakeUps.shift()! };
+    while (wakeUps[0] <= now) yield { type: "time", place: (place = withTime(place, wakeUps[0])), time_ms: wakeUps.shift()! };
   }
   async function* merged(): AsyncGenerator<Item, void> {
     for await (const item of items) {
       if ("time_ms" in item) now = Math.max(now, item.time_ms);
       for (const wakeUp of due()) yield wakeUp;
-      if (item.type !== "time") yield item;
+      if (item.type === "time") continue;
+      if ("place" in item) place = item.place;
+      yield item;
       for (const wakeUp of due()) yield wakeUp;
     }
   }

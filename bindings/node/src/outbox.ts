@@ -11,7 +11,7 @@ import { json } from "node:stream/consumers";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
 import { NumberedKeys } from "./keys.js";
-import { type Receipt, Refused, Unknown } from "./types.js";
+import { type PublishOptions, type Receipt, Refused, Unknown } from "./types.js";
 
 const MAX_EVENTS = 1000;
 const MAX_BYTES = 1 << 20;
@@ -21,6 +21,9 @@ const MAX_TOPIC_BYTES = 64;
 const MAX_FLIGHTS = 64;
 const PACE_MS = 20;
 const PAUSE_MS = 200;
+/** A peer remembers a key for ten minutes. A retry that may be later says that its key is old. */
+const KEY_LIFE_MS = 9 * 60_000;
+const MAX_UNKNOWN_KEYS = 65_536;
 const SKIPPED = 424;
 const BUSY = [429, 503];
 
@@ -32,6 +35,9 @@ interface Call {
   topic: string | undefined;
   key: string;
   isKeyGiven: boolean;
+  after: number | undefined;
+  /** The date of the first call with its key. */
+  firstMs: number;
   deadline: number;
   /** Once one attempt may have landed, no later refusal can vouch for the whole call. */
   inDoubt: boolean;
@@ -55,6 +61,8 @@ interface Flight {
 /** Publishes in the order of its calls. */
 export class Outbox {
   readonly #keys = new NumberedKeys();
+  /** The same date for the keys whose calls have ended as unknown, oldest first. */
+  readonly #unknown = new Map<string, number>();
   #queue: Call[] = [];
   #isSending = false;
 
@@ -65,7 +73,7 @@ export class Outbox {
   ) {}
 
   /** Queues an event, and returns its key and its outcome. */
-  add(data: Uint8Array | string, given?: string, topic?: string): { key: string; outcome: Promise<Receipt> } {
+  add(data: Uint8Array | string, { key: given, topic, after }: PublishOptions): { key: string; outcome: Promise<Receipt> } {
     // The peer would turn down the whole batch.
     if (given !== undefined && (/^$|^[ \t]|[ \t]$/.test(given) || Buffer.byteLength(given) > MAX_KEY_BYTES)) {
       throw new Refused("bad_request", `a key takes 1 to ${MAX_KEY_BYTES} bytes of UTF-8, with no space at either end`);
@@ -73,9 +81,10 @@ export class Outbox {
     if (topic !== undefined && (/^$|[\p{Cc}\p{Cs}]/u.test(topic) || Buffer.byteLength(topic) > MAX_TOPIC_BYTES)) {
       throw new Refused("bad_request", `a topic takes 1 to ${MAX_TOPIC_BYTES} bytes of UTF-8, with no control character`);
     }
+    if (after !== undefined && !(Number.isSafeInteger(after) && after >= 0)) throw new Refused("bad_request", "`after` is a position");
     const payload = Buffer.from(data).toString("base64");
     const key = given === undefined ? this.#keys.next() : Buffer.from(given).toString();
-    const call = { payload, topic, key, isKeyGiven: given !== undefined, inDoubt: false };
+    const call = { payload, topic, key, after, firstMs: this.#unknown.get(key) ?? Date.now(), isKeyGiven: given !== undefined, inDoubt: false };
     const outcome = new Promise<Receipt>((resolve, reject) => {
       this.#queue.push({ ...call, deadline: performance.now() + this.timeoutMs, resolve, reject });
     });
@@ -111,6 +120,7 @@ export class Outbox {
       if (!results) continue;
       flights.shift()!.calls.forEach((call, index) => {
         const { status, id, position, place } = results[index];
+        if (status === 200) this.#unknown.delete(call.key);
         if (status === 200) call.resolve({ id, position, place });
         else failed.push([call, results[index]]);
       });
@@ -131,9 +141,10 @@ export class Outbox {
   }
 
   async #exchange(calls: Call[], follows: string[], launched: () => void): Promise<Result[]> {
-    const events = calls.map(({ payload, topic, key, isKeyGiven, inDoubt }) => ({
+    const events = calls.map(({ payload, topic, key, after, firstMs, isKeyGiven, inDoubt }) => ({
       payload,
       topic,
+      after: after ?? ((inDoubt || this.#unknown.has(key)) && Date.now() - firstMs > KEY_LIFE_MS ? 0 : undefined),
       idempotency_key: key,
       idempotency_key_is_new: !(isKeyGiven || inDoubt),
     }));
@@ -172,6 +183,7 @@ export class Outbox {
         again.push(call);
         pauseMs ||= waitMs;
       } else if (call.inDoubt || (error === "unreachable" && call.isKeyGiven)) {
+        if (this.#unknown.set(call.key, call.firstMs).size > MAX_UNKNOWN_KEYS) this.#unknown.delete(this.#unknown.keys().next().value!);
         state ||= await this.explain();
         const unknown = new Unknown("unknown", `the event is still pending: ${state}; ask again with its key`);
         call.reject(Object.assign(unknown, { key: call.key }));

@@ -1,9 +1,9 @@
 /** A peer inside this program. */
 
-import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
+import { commitReveal, type Players, type Revealed, type Showdown, type Stream, type StreamOptions, withWakeUps } from "./game.js";
 import { NumberedKeys } from "./keys.js";
 import { loadNative } from "./native.js";
-import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
+import type { Fate, Item, Place, PublishOptions, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
 /** The settings that can change later. `murmuration world set --help` explains each. */
@@ -218,13 +218,13 @@ export class Peer implements AsyncDisposable {
    * Give a `key` of your own if the call might be repeated after this program restarts. If `signal` ends
    * the wait, the event is still on its way, so the call throws `Unknown` with its key.
    */
-  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string; topic?: string }) = {}): Promise<Receipt> {
-    const { key, topic, signal } = typeof how === "string" ? { key: how, topic: undefined, signal: undefined } : how;
+  async publish(payload: Uint8Array | string, how: string | (Abortable & PublishOptions) = {}): Promise<Receipt> {
+    const { key, topic, after, signal }: Abortable & PublishOptions = typeof how === "string" ? { key: how } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     const keyed = { key: key ?? this.#keys.next(), is_key_new: key === undefined };
     try {
-      return (await this.#call({ call: "publish", topic, ...keyed }, { data, signal })).ok;
+      return (await this.#call({ call: "publish", topic, after, ...keyed }, { data, signal })).ok;
     } catch (error) {
       if (error instanceof Refused) this.#keys.heed(error.code);
       if (error !== signal?.reason) throw error;
@@ -241,18 +241,18 @@ export class Peer implements AsyncDisposable {
   /**
    * Everything after a place: nothing twice, and nothing skipped. It ends on `signal` or
    * when the game stops its peer, and throws `Stopped` if anything else does. It throws `GivenUp` if
-   * the owner's recovery has given up what was read.
+   * the owner's recovery has given up what was read, and `Lost` if it is read past a `lost` gap.
    */
-  events(place: Place = 0, signal?: AbortSignal): Stream {
-    return withWakeUps(this.#items(place, signal));
+  events(place: Place = 0, how?: AbortSignal | StreamOptions): Stream {
+    return withWakeUps(place, how ?? {}, (_, options) => this.#items(place, options));
   }
 
-  async *#items(place: Place, signal?: AbortSignal): AsyncGenerator<Item, void> {
+  async *#items(place: Place, { signal, allowGaps }: StreamOptions): AsyncGenerator<Item, void> {
     const { place: after, history, checksum } = parsePlace(place);
     const stream = this.#streams++;
     try {
       while (!signal?.aborted) {
-        const { ok } = await this.#call({ call: "read", stream, after, history, checksum }, { signal });
+        const { ok } = await this.#call({ call: "read", stream, after, history, checksum, allow_gaps: Boolean(allowGaps) }, { signal });
         for (const item of (ok as unknown[]).map(parseItem)) if (item && !signal?.aborted) yield item;
       }
     } catch (error) {

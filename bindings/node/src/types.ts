@@ -25,7 +25,7 @@ export interface LateGap {
   count: number;
 }
 
-/** This stream lacks positions `after + 1` to `through`. Load a snapshot before going on. */
+/** This stream lacks positions `after + 1` to `through`. Load a snapshot, since the next read throws `Lost`. */
 export interface LostGap {
   type: "gap";
   reason: "lost";
@@ -51,6 +51,8 @@ export interface Presence {
 /** The world's time has reached one that was given to `wakeAt`. It takes no position. */
 export interface Time {
   type: "time";
+  /** A stream that resumes after this throws `GivenUp` if an earlier event follows, as after a recovery. */
+  place: string;
   time_ms: number;
 }
 
@@ -86,12 +88,21 @@ export function parsePlace(given: Place): { place: string | number; history?: nu
     : { place: position, history, checksum };
 }
 
-/** An item from its JSON, unless this package does not know its kind. It may throw `GivenUp`. */
+/** An item from its JSON, unless this package does not know its kind. It may throw `Refused`. */
 export function parseItem(it: any): Item | undefined {
   if (it.reason === "given_up") throw new GivenUp(it.message, it.stands);
+  if (it.error === "lost") throw new Lost(it.message, it.through);
   if (it.type === "refusal") throw new Refused(it.error, it.message, it.retry_after_ms);
   if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
   return ["presence", "time", "desync", "gap"].includes(it.type) ? it : undefined;
+}
+
+export interface PublishOptions {
+  /** Calls with the same key make one event. */
+  key?: string;
+  /** For a retry after a restart: a position from before the key's first use. Even a late retry then makes no second event. */
+  after?: number;
+  topic?: string;
 }
 
 /** The proof that an event was accepted. */
@@ -250,7 +261,7 @@ export class GivenUp extends Refused {
   }
 }
 
-/** This peer lacks events of a showdown. Load a snapshot from `through` on. */
+/** A stream or a showdown lacks events. Load a snapshot from `through` on. */
 export class Lost extends Refused {
   override name = "Lost";
   constructor(

@@ -7,7 +7,7 @@ from collections.abc import MutableSequence, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any
 
-from ._types import Event, Item, Presence, Time
+from ._types import Event, Item, LostGap, Presence, Time
 
 SHOWDOWN_PREFIX = b"\xffshowdown"
 """A showdown's own events start with this. A game skips them."""
@@ -16,7 +16,12 @@ SHOWDOWN_PREFIX = b"\xffshowdown"
 class Timeline:
     """A stream's items that have come, and the wake-ups to place among them."""
 
-    def __init__(self) -> None:
+    def __init__(self, after: str | int, history: int | None, checksum: int | None) -> None:
+        self._place = str(after)
+        """That of the last item which the game was given."""
+        if self._place.isdigit():
+            self._place += "" if history is None else f"@{history}"
+            self._place += f":{checksum}" if checksum else ""
         self._ready: deque[Item] = deque()
         self._wake_ups: list[int] = []
         self._time_ms = 0
@@ -41,7 +46,12 @@ class Timeline:
             if isinstance(item, Event | Presence | Time):
                 self._time_ms = max(self._time_ms, item.time_ms)
             if self._wake_ups and self._wake_ups[0] <= self._time_ms:
-                return Time(self._wake_ups[0]), self._wake_ups
+                # The time that a reader has been told follows its place's tilde.
+                start, _, told = self._place.partition("~")
+                self._place = f"{start}~{max(int(told or 0), int(self._wake_ups[0]))}"
+                return Time(self._wake_ups[0], self._place), self._wake_ups
+            if isinstance(item, Event | Presence | LostGap):
+                self._place = item.place
             if not isinstance(item, Time):
                 return None if item is None else (item, self._ready)
             del self._ready[0]

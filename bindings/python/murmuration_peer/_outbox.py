@@ -30,6 +30,9 @@ _MAX_TOPIC_BYTES = 64
 _MAX_FLIGHTS = 64
 _PACE_S = 0.02
 _PAUSE_S = 0.2
+# A peer remembers a key for ten minutes. A retry that may be later says that its key is old.
+_KEY_LIFE_S = 9 * 60
+_MAX_UNKNOWN_KEYS = 65_536
 _SKIPPED = 424
 _BUSY = (429, 503)
 
@@ -48,6 +51,9 @@ class _Call:
     is_key_given: bool
     deadline: float
     topic: str | None
+    after: int | None
+    first_s: float
+    """The date of the first call with its key."""
     outcome: "Future[Receipt]" = field(default_factory=Future)
     in_doubt: bool = False
     """Once one attempt may have landed, no later refusal can vouch for the whole call."""
@@ -76,18 +82,24 @@ class Outbox:
         self._lock = threading.Lock()
         self._queue: deque[_Call] = deque()
         self._is_sending = False
+        self._unknown: dict[str, float] = {}
+        """The same date for the keys whose calls have ended as unknown, oldest first."""
         self.open: dict[Future[Receipt], str] = {}
         """The keys of the calls that have not ended."""
 
     def add(
-        self, payload: bytes, key: str | None, topic: str | None
+        self, payload: bytes, key: str | None, topic: str | None, after: int | None
     ) -> tuple[str, "Future[Receipt]"]:
         """Queues an event, and returns its key and its outcome."""
         text = base64.b64encode(payload).decode()
         with self._lock:
             deadline = time.monotonic() + self._timeout
             own_key = self._keys.next() if key is None else key
-            call = _Call(text, own_key, key is not None, deadline, topic)
+            first_s = self._unknown.get(own_key, time.time())
+            call = _Call(text, own_key, key is not None, deadline, topic, after, first_s)
+            if after is not None and not (type(after) is int and 0 <= after < 1 << 64):
+                call.outcome.set_exception(Refused("bad_request", "`after` is a position"))
+                return own_key, call.outcome
             if key is not None and not _is_portable(key):
                 # The peer would turn down the whole batch.
                 advice = f"1 to {_MAX_KEY_BYTES} bytes of UTF-8, with no space at either end"
@@ -129,6 +141,7 @@ class Outbox:
             if (results := _results(flights[0])) is not None:
                 for call, result in zip(flights.popleft().calls, results, strict=True):
                     if result["status"] == 200:
+                        self._unknown.pop(call.key, None)
                         call.outcome.set_result(parse(Receipt, result))
                     else:
                         failed.append((call, result))
@@ -145,6 +158,7 @@ class Outbox:
             {
                 "payload": it.payload,
                 "topic": it.topic,
+                "after": self._first_use(it),
                 "idempotency_key": it.key,
                 "idempotency_key_is_new": not (it.is_key_given or it.in_doubt),
             }
@@ -158,6 +172,12 @@ class Outbox:
         except (OSError, ValueError, HTTPException) as error:
             return _Flight(calls, _unreachable(error, may_have_landed=isinstance(error, Silent)))
         return _Flight(calls, connection, time.monotonic() + (connection.timeout or 0))
+
+    def _first_use(self, call: _Call) -> int | None:
+        """A position from before the first call with its key, if the peer may have forgotten that."""
+        is_retry = call.in_doubt or call.key in self._unknown
+        is_late = is_retry and time.time() - call.first_s > _KEY_LIFE_S
+        return 0 if call.after is None and is_late else call.after
 
     def _sort_out(self, failed: list[tuple[_Call, _Result]]) -> tuple[list[_Call], float]:
         """Ends the calls that have failed for good. Returns the rest, and how long they wait."""
@@ -178,6 +198,9 @@ class Outbox:
                 again.append(call)
                 pause = pause or wait
             elif call.in_doubt or (is_down and call.is_key_given):
+                self._unknown[call.key] = call.first_s
+                if len(self._unknown) > _MAX_UNKNOWN_KEYS:
+                    del self._unknown[next(iter(self._unknown))]
                 state = state or self._explain()
                 message = f"the event is still pending: {state}; ask again with its key"
                 call.outcome.set_exception(Unknown("unknown", message, call.key))

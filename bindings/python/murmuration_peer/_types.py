@@ -1,7 +1,7 @@
 """What the peer answers."""
 
 import base64
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
 _T = TypeVar("_T")
@@ -41,6 +41,8 @@ class Time:
     """The world's time has reached one that was given to `wake_at`. It takes no position."""
 
     time_ms: int
+    place: str = field(default="", compare=False)
+    """A stream that resumes after this raises `GivenUp` if an earlier event follows."""
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,10 @@ class LateGap:
 
 @dataclass(frozen=True)
 class LostGap:
-    """This stream lacks positions `after + 1` to `through`. Load a snapshot before going on."""
+    """This stream lacks positions `after + 1` to `through`.
+
+    Load a snapshot, since the next read raises `Lost`.
+    """
 
     after: int
     through: int
@@ -84,11 +89,15 @@ _ITEMS: dict[tuple[str, str | None], type[Item]] = {
 
 def parse_item(it: dict[str, Any]) -> Item | None:
     """An item from its JSON, unless its kind is unknown here. It may raise `Refused`."""
+    if it.get("error") == "lost":
+        raise Lost(it["message"], it["through"])
     if it["type"] == "refusal":
         raise Refused(it["error"], it["message"])
     if it.get("reason") == "given_up":
         raise GivenUp(it["message"], it["stands"])
     kind = _ITEMS.get((it["type"], it.get("reason")))
+    if kind is Time:
+        return Time(it["time_ms"])
     if "payload" in it:
         it["payload"] = base64.b64decode(it["payload"])
         it.setdefault("topic", None)
@@ -286,7 +295,7 @@ class GivenUp(Refused):
 
 
 class Lost(Refused):
-    """This peer lacks events of a showdown. Load a snapshot from `through` on."""
+    """A stream or a showdown lacks events. Load a snapshot from `through` on."""
 
     def __init__(self, message: str, through: int) -> None:
         super().__init__("lost", message)

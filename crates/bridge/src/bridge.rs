@@ -115,8 +115,9 @@ impl Bridge {
             }
             Request::Link => ready(ok(node?.link().map(|it| it.to_string()))).boxed(),
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
-            Request::Publish { key, is_key_new, topic } => {
+            Request::Publish { key, is_key_new, topic, after } => {
                 let (node, post) = (node?, Post { topic, payload: data });
+                after.into_iter().for_each(|it| node.recall_key(key.as_bytes(), Position(it)));
                 let call = match is_key_new {
                     true => node.publish_with_new_key(post, key.as_bytes()),
                     false => node.publish_with_key(post, key.as_bytes()),
@@ -127,10 +128,11 @@ impl Bridge {
             Request::LookUp { key, after } => {
                 node?.look_up(key.as_bytes(), Position(after)).map(|it| ok(Fate::from(it?))).boxed()
             }
-            Request::Read { stream, after, history, checksum } => {
+            Request::Read { stream, after, history, checksum, allow_gaps } => {
                 let node = node?;
                 let after = after.with(history, checksum)?;
-                let open = || Arc::new(Reader::new(&node, after, true).into());
+                let open =
+                    || Arc::new(Reader::new(&node, after, true).allowing_gaps(allow_gaps).into());
                 let reader = self.streams().entry(stream).or_insert_with(open).clone();
                 async move { ok(reader.lock().await.next_items().await?) }.boxed()
             }

@@ -88,6 +88,7 @@ impl From<Stopped> for Problem {
             Stopped::UnknownHistory(_) | Stopped::ChecksumNeeded(_) | Stopped::Diverged => {
                 Self::of(stopped)
             }
+            Stopped::Lost(through) => Self { through: Some(through.0), ..Self::of(stopped) },
             Stopped::Unreadable(_) => Self::unavailable(ErrorCode::Disk, stopped),
             stopped => {
                 let cause = Some(stopped.code());

@@ -30,6 +30,14 @@ impl Reader {
         Self { subscription, desynced: Some(node.desynced()) }
     }
 
+    /// The same reader, which may [read on past lost gaps](Subscription::allow_gaps).
+    pub fn allowing_gaps(mut self, allows: bool) -> Self {
+        if allows {
+            self.subscription.allow_gaps();
+        }
+        self
+    }
+
     /// Waits for the next item, and takes those that are ready with it. Nothing is lost if the future
     /// is dropped.
     pub async fn next_items(&mut self) -> Result<Vec<Item>, Stopped> {

@@ -42,6 +42,8 @@ pub(crate) enum Request {
         #[serde(default)]
         is_key_new: bool,
         topic: Option<Topic>,
+        /// For a retry, a position from before the key's first use.
+        after: Option<u64>,
     },
     LookUp {
         key: String,
@@ -53,6 +55,8 @@ pub(crate) enum Request {
         after: Place,
         history: Option<HistoryId>,
         checksum: Option<u32>,
+        #[serde(default)]
+        allow_gaps: bool,
     },
     Forget {
         stream: u64,

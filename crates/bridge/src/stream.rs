@@ -80,6 +80,9 @@ pub enum Item {
     Time {
         /// That time.
         time_ms: u64,
+        /// The place to resume after.
+        #[serde(default)]
+        place: Place,
     },
     /// The game's snapshot differs from other games'. Load a snapshot, and go on from there.
     Desync {
@@ -154,6 +157,7 @@ impl Item {
         match *self {
             Self::Event { place, .. }
             | Self::Presence { place, .. }
+            | Self::Time { place, .. }
             | Self::Gap(GapItem::Lost { place, .. }) => Some(place.0),
             _ => None,
         }
@@ -186,7 +190,7 @@ impl Item {
                 peer: presence.peer.to_string(),
                 joined: presence.joined,
             },
-            Delivery::Time(time) => Self::Time { time_ms: time.as_millis() as u64 },
+            Delivery::Time(time) => Self::Time { time_ms: time.as_millis() as u64, place },
             Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, place)),
         }
     }

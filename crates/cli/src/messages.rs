@@ -22,6 +22,9 @@ pub struct Publication {
     /// Makes it safe to send this event again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
+    /// For a retry, a position from before the key's first use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<u64>,
 }
 
 /// The answer to `POST /v1/batch`.

@@ -33,7 +33,11 @@ impl Failure {
     }
 
     pub fn stopped(error: Stopped) -> Self {
-        let code = if matches!(error, Stopped::GivenUp(_)) { Code::GivenUp } else { Code::Stopped };
+        let code = match error {
+            Stopped::GivenUp(_) => Code::GivenUp,
+            Stopped::Lost(_) => Code::Lost,
+            _ => Code::Stopped,
+        };
         Self(code, error.code(), error.to_string())
     }
 

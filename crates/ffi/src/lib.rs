@@ -15,7 +15,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{ErrorCode, Node, OwnerKey, PeerId, Position, Stopped, World, WorldFile};
+use murmuration::{
+    ErrorCode, GivenUp, Node, OwnerKey, PeerId, Position, Stopped, World, WorldFile,
+};
 use murmuration_game::GameError;
 use murmuration_game::shell::Slot;
 use peer::Peer;
@@ -146,6 +148,21 @@ pub unsafe extern "C" fn murmuration_publish_in(
     })
 }
 
+/// Says that the next call with this key is a retry, and that the first came `after` that position. If the peer has
+/// forgotten that far back, the retry ends as `UNKNOWN` and makes no second event. Call it for a retry after a restart.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_recall_key(
+    peer: *mut Peer,
+    idempotency_key: *const c_char,
+    after: u64,
+) -> Code {
+    guard(|| unsafe {
+        let key = text(idempotency_key, "idempotency_key")?;
+        required(peer, "peer")?.as_ref().node().recall_key(key.as_bytes(), Position(after));
+        Ok(Code::Ok)
+    })
+}
+
 /// Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 /// delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
 /// `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -190,6 +207,15 @@ pub unsafe extern "C" fn murmuration_put_snapshot(
 pub unsafe extern "C" fn murmuration_load_snapshot(peer: *mut Peer, at_least: u64) -> Code {
     guard(|| {
         unsafe { required(peer, "peer")?.as_ref() }.load_snapshot(Position(at_least));
+        Ok(Code::Ok)
+    })
+}
+
+/// Has the stream go on past each `LOST_GAP`, for a program that needs no whole history, or only publishes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_allow_gaps(peer: *mut Peer) -> Code {
+    guard(|| {
+        unsafe { required(peer, "peer")?.as_ref() }.allow_gaps();
         Ok(Code::Ok)
     })
 }
@@ -292,8 +318,10 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
     guard(|| unsafe {
         let item = required(item, "item")?;
         let next = required(peer, "peer")?.as_ref().poll();
-        if let Err(Stopped::GivenUp(given_up)) = &next {
-            item.write(Item { position: given_up.stands.0, ..Item::new(Kind::Refused) });
+        if let Err(Stopped::GivenUp(GivenUp { stands: position, .. }) | Stopped::Lost(position)) =
+            &next
+        {
+            item.write(Item { position: position.0, ..Item::new(Kind::Refused) });
         }
         let Some(next) = next.map_err(Failure::stopped)? else { return Ok(Code::Empty) };
         item.write(next);

@@ -49,6 +49,9 @@ struct Inbox {
     applied: Bookmark,
     /// A game with a session was told to go back to this position, and has polled nothing later since.
     gone_back_to: Option<Position>,
+    allows_gaps: bool,
+    /// The game has answered a lost gap by asking for a snapshot, and got none. So the stream waits there, and does not fail.
+    seeks_snapshot: bool,
     /// While this is open, the stream waits.
     snapshot: Option<Pending<Result<Option<Snapshot>, Stopped>>>,
     /// Asked again after each answer about a snapshot.
@@ -79,6 +82,8 @@ impl Peer {
             node: node.clone(),
             applied: after,
             gone_back_to: None,
+            allows_gaps: false,
+            seeks_snapshot: false,
             snapshot,
             desynced,
             wake_ups,
@@ -159,6 +164,12 @@ impl Peer {
         });
     }
 
+    pub(crate) fn allow_gaps(&self) {
+        let mut inbox = self.inbox();
+        inbox.allows_gaps = true;
+        inbox.stream.allow_gaps();
+    }
+
     pub(crate) fn wake_at(&self, time: Duration) {
         self.inbox().wake_at(time);
     }
@@ -217,6 +228,10 @@ impl Peer {
         let was_loading = inbox.snapshot.is_some();
         let has_session = || self.session.is_repairing().is_some();
         let next = match self.next_across_repairs(&mut inbox) {
+            Err(Stopped::Lost(_)) if inbox.seeks_snapshot => {
+                inbox.end_if_stopped();
+                inbox.outcome(true).or_else(|| inbox.new_state())
+            }
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
             // These come only once, and are no end.
             Err(told) if was_loading && (inbox.cut_short.is_none() || has_session()) => {
@@ -249,6 +264,11 @@ impl Peer {
                     inbox.go_on();
                 }
                 if is_news { Err(stopped) } else { Ok(None) }
+            }
+            // The session loads the snapshot, and a game beside it may poll only for its calls' outcomes.
+            (Stopped::Lost(_), Some(_)) => {
+                inbox.stream.allow_gaps();
+                inbox.next_in_stream()
             }
             (_, Some(is_repairing)) if is_repairing || inbox.follow(self.node()) => Ok(None),
             _ => Err(stopped),
@@ -314,6 +334,9 @@ impl Inbox {
             Some(stands) => self.node.read_again(stands),
             None => self.node.subscribe(self.applied),
         };
+        if self.allows_gaps {
+            self.stream.allow_gaps();
+        }
         (self.applied, self.desynced, self.woken, self.cut_short) =
             (self.stream.bookmark(), self.node.desynced(), None, None);
         self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
@@ -323,6 +346,8 @@ impl Inbox {
         let Some(snapshot) = &mut self.snapshot else { return self.next_delivery() };
         let Some(answer) = snapshot.try_take() else { return Ok(None) };
         self.snapshot = None;
+        let has_polled_a_gap =
+            self.stream.position() > self.applied.position || self.seeks_snapshot;
         // Even after a failure the stream starts again, so that nothing behind a gap is applied.
         let item = answer.map(|found| match found {
             Some(snapshot) => {
@@ -333,6 +358,8 @@ impl Inbox {
             }
             None => at(Kind::NoSnapshot, Position(0)),
         });
+        self.seeks_snapshot =
+            has_polled_a_gap && !matches!(item, Ok((Item { kind: Kind::Snapshot, .. }, _)));
         self.subscribe();
         item.map(Some).inspect_err(|_| self.end_if_stopped())
     }
@@ -353,7 +380,7 @@ impl Inbox {
         let place = self.stream.bookmark();
         let (history, time_ms) = (place.history.unwrap_or_default().0, millis(self.stream.time()));
         let mut applied = |kind, timestamp: Timestamp, peer: PeerId| {
-            (self.applied, self.gone_back_to) = (place, None);
+            (self.applied, self.gone_back_to, self.seeks_snapshot) = (place, None, false);
             let (timestamp, broadcaster) = (timestamp.0, peer.0);
             Item { time_ms, timestamp, broadcaster, ..Item::placed(kind, place) }
         };
@@ -395,7 +422,8 @@ impl Inbox {
         Ok(self.results.pop_front().or_else(|| {
             self.wake_ups.remove(&time);
             self.woken = None;
-            Some((Item { time_ms: millis(time), ..Item::new(Kind::Time) }, Bytes::new()))
+            let place = c_text(&self.stream.bookmark().to_string());
+            Some((Item { time_ms: millis(time), place, ..Item::new(Kind::Time) }, Bytes::new()))
         }))
     }
 

@@ -25,6 +25,9 @@ pub enum Code {
     /// the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
     /// position, and start again.
     GivenUp = -5,
+    /// The stream lacks events up to the item's `position`, and goes no further. The peer runs on. Call
+    /// `murmuration_load_snapshot`, or `murmuration_allow_gaps`.
+    Lost = -6,
 }
 
 /// A new world's settings. Zero it, then set what you need.
@@ -163,7 +166,8 @@ pub enum Kind {
     Event,
     /// `count` events came too late. No peer delivers them, so the world is intact.
     LateGap,
-    /// This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`.
+    /// This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`, or the next poll
+    /// fails with `MURMURATION_CODE_LOST`.
     LostGap,
     /// The event that you published with `tag` has its place, at `position`.
     Accepted,
@@ -228,7 +232,7 @@ pub struct Item {
     pub cause: Cause,
     /// A position in the stream, counted from 1. It is the same at every peer.
     pub position: u64,
-    /// For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+    /// For an event, a join, a leave, a lost gap, a time, a snapshot or an accepted event, the opaque text that tells its
     /// position from any other of that number. Save it with your state, and start with it as `place`.
     pub place: [c_char; 64],
     /// A part of that place.

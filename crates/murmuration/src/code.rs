@@ -92,7 +92,7 @@ pub enum ErrorCode {
     NotDelivered,
     /// The game's state differs from the world's.
     Desync,
-    /// The peer lacks events of a showdown.
+    /// A stream or a showdown lacks events. Load a snapshot.
     Lost,
     /// An owner's command needs a live peer.
     NotLive,
@@ -214,6 +214,7 @@ impl Coded for Stopped {
             Self::GivenUp(_) => ErrorCode::GivenUp,
             Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
             Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
+            Self::Lost(_) => ErrorCode::Lost,
             Self::Diverged => ErrorCode::Diverged,
             Self::Unreadable(_) => ErrorCode::Disk,
             Self::TooOld => ErrorCode::TooOld,

@@ -273,6 +273,13 @@ pub enum Stopped {
          have none, what you have read may not stand, so start from a snapshot or from 0"
     )]
     ChecksumNeeded(Position),
+    /// The reader has had a lost gap through this position, and has not [allowed](crate::Subscription::allow_gaps) those.
+    /// The peer is still running.
+    #[error(
+        "this reader lacks events up to position {0}, so it cannot read on; load a snapshot from that position on and \
+         resume after its place, or allow gaps if it can do without them"
+    )]
+    Lost(Position),
     /// It has seen two proofs that conflict, so it will not be live again.
     #[error(
         "this peer's history is not the world's; repair it if its status says so, or else keep its data directory, \

@@ -34,6 +34,7 @@ mod code;
 mod disk;
 mod driver;
 mod error;
+mod first_uses;
 #[doc(hidden)]
 pub mod forks;
 #[cfg(feature = "lab")]

@@ -23,6 +23,9 @@ pub(crate) const QUEUED_REQUESTS: usize = 8 * QUEUED_CALLS;
 
 pub(crate) type Reply = oneshot::Sender<Result<Receipt, PublishError>>;
 
+/// An idempotency key, and a position that was delivered before its first call.
+pub(crate) type KeyUse = (Vec<u8>, Position);
+
 /// One event of a batch.
 #[derive(Clone, Debug, Default)]
 pub struct Publication {
@@ -100,7 +103,8 @@ impl Node {
     /// Like [`Node::publish`], but a retry with the same key cannot make a second event.
     ///
     /// Just after a restart the peer cannot tell whether an earlier run sent the event, so it answers
-    /// [`PublishError::Unknown`] where it would have refused.
+    /// [`PublishError::Unknown`] where it would have refused. If the first call may be from before a restart
+    /// and over ten minutes old, [recall its key](Node::recall_key) first.
     pub fn publish_with_key(
         &self,
         post: impl Into<Post>,

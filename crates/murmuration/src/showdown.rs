@@ -90,11 +90,14 @@ impl Node {
     }
 
     /// The stream after a position that the game has passed. It is the game's own stream that tells it if that
-    /// has been given up.
+    /// has been given up, so this one allows gaps.
     #[doc(hidden)]
     pub fn read_again(&self, after: Position) -> Subscription {
         let history = lock(&self.state.judge).histories.history_at(after);
-        Subscription::new(Source::new(&self.state).for_a_showdown(), Bookmark::new(after, history))
+        let source = Source::new(&self.state).for_a_showdown();
+        let mut stream = Subscription::new(source, Bookmark::new(after, history));
+        stream.allow_gaps();
+        stream
     }
 
     /// What the keys of this peer's commitments follow from.

@@ -48,7 +48,7 @@ fn live(node: Node) -> Node {
 
 /// Publishes an event, and stores a snapshot after it whose bytes are the event's.
 fn play(node: &Node, state: &'static str) -> Snapshot {
-    let place @ Bookmark { position, history, checksum } =
+    let place @ Bookmark { position, history, checksum, .. } =
         answer(node.publish(state)).unwrap().place;
     answer(node.put_snapshot(place, state)).unwrap();
     Snapshot { position, bytes: state.into(), history, checksum }

@@ -55,7 +55,7 @@ impl Cursors {
     }
 
     /// Whether it is one of the last names that were deleted, and has had no cursor since.
-    pub fn is_deleted(&self, name: &str) -> bool {
+    fn is_deleted(&self, name: &str) -> bool {
         self.generations.contains_key(name) && !self.places.contains_key(name)
     }
 

@@ -42,7 +42,7 @@ fn describe(cursors: &Cursors, name: &str) -> Result<Cursor, ApiError> {
         missing.problem.generation = Some(generation);
         return Err(missing);
     };
-    let Bookmark { position, history, checksum } = place;
+    let Bookmark { position, history, checksum, .. } = place;
     let (position, history) = (position.0, history.map(|history| history.0));
     Ok(Cursor { name: name.into(), position, place: Place(place), history, checksum, generation })
 }
@@ -81,7 +81,7 @@ impl Commit {
         if self.position.is_some_and(|it| it.0.position != place.position) {
             return Err(BadPlace::Contradictory.into());
         }
-        Ok(place.with(self.history, self.checksum)?)
+        Ok(Bookmark { time_ms: 0, ..place.with(self.history, self.checksum)? })
     }
 }
 
@@ -91,23 +91,19 @@ pub(super) async fn put(
     mut body: Upload,
 ) -> Result<Json<Cursor>, ApiError> {
     let name = checked(name)?;
-    // The body may take a minute to come.
-    let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
     let commit: Commit = body.json(1024).await?;
     let place @ Bookmark { position, checksum, .. } = verify(&api.node, commit.place()?).await?;
-    let (generation, names_one) =
-        (commit.generation.unwrap_or(on_arrival?), commit.generation.is_some());
+    // Nothing else tells a commit from one that was held up while the cursor was deleted or set back.
+    let generation = commit.generation.ok_or_else(|| {
+        ApiError::bad_request(format!(
+            "give the `generation` that GET /v1/cursors/{name} answers with, even in its 404"
+        ))
+    })?;
 
     let mut turn = api.cursors.take_turn(&api.node).await?;
     let cursors = &mut turn.cursors;
     if !cursors.is_current(&name, generation) {
         return Err(moved(format!("the cursor {name} was deleted or set back meanwhile")));
-    }
-    // Nothing else tells a reader that starts over from a commit that was sent before the deletion.
-    if !names_one && cursors.is_deleted(&name) {
-        return Err(moved(format!(
-            "the cursor {name} was deleted, and only a commit with its new `generation` creates it again"
-        )));
     }
     match cursors.places.get(&name).copied() {
         None if cursors.places.len() >= MAX_CURSORS => {
@@ -126,7 +122,7 @@ pub(super) async fn put(
                     );
                     return Err(unsure);
                 }
-                Ok(_) if names_one && position < old.position => {
+                Ok(_) if position < old.position => {
                     return Err(moved(format!("the cursor {name} is at {} already", old.position)));
                 }
                 Ok(_) => return describe(cursors, &name).map(Json),

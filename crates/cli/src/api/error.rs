@@ -69,7 +69,7 @@ impl From<Stopped> for ApiError {
     fn from(stopped: Stopped) -> Self {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
-            Stopped::UnknownHistory(_) | Stopped::ChecksumNeeded(_) => {
+            Stopped::UnknownHistory(_) | Stopped::ChecksumNeeded(_) | Stopped::Lost(_) => {
                 Self { status: StatusCode::CONFLICT, problem: stopped.into() }
             }
             stopped => PublishError::from(stopped).into(),

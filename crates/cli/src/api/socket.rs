@@ -60,7 +60,7 @@ pub(super) async fn upgrade(
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
     let reader =
-        start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock, Format::Line));
+        start.place(&api)?.map(|after| Reader::new(api.clone(), after, &start, Format::Line));
     let reader = OptionFuture::from(reader).await.transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
@@ -120,11 +120,11 @@ async fn converse(
             }
         }
     }
-    if api.node.status().phase != Phase::Stopped {
-        return socket.close().await;
-    }
     while let Some((reply, _)) = replies.next().await {
         socket.feed(text(&reply)).await?;
+    }
+    if api.node.status().phase != Phase::Stopped {
+        return socket.close().await;
     }
     let frame = CloseFrame { code: close_code::AWAY, reason: "the peer has stopped".into() };
     socket.send(Message::Close(Some(frame))).await?;
@@ -148,6 +148,7 @@ fn answer<'a>(
     let (r#ref, queued) = match serde_json::from_slice(call) {
         Ok(Call::Publish { r#ref, event }) => {
             let key = event.idempotency_key.as_ref().map(String::as_bytes);
+            api.recall(key, event.after);
             (
                 Some(r#ref),
                 api.publish(

@@ -38,7 +38,7 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 const REREAD_FOR: Duration = Duration::from_secs(60);
 const REREAD_PAUSE: Duration = Duration::from_millis(200);
 
-/// Where a stream starts, and whether it follows the clock.
+/// Where a stream starts, whether it follows the clock, and whether it goes on past a lost gap.
 #[derive(Deserialize)]
 pub(super) struct Start {
     after: Option<Place>,
@@ -46,7 +46,9 @@ pub(super) struct Start {
     checksum: Option<u32>,
     cursor: Option<String>,
     #[serde(default)]
-    pub clock: bool,
+    clock: bool,
+    #[serde(default)]
+    allow_gaps: bool,
 }
 
 impl Start {
@@ -71,16 +73,19 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// A stream after a place, unless it could only say that the place was given up. A client that skips
+    /// A stream after a place, unless it could only say that the place was given up, or is past a gap. A client that skips
     /// the item which says so thus gets an error when it connects again.
     pub async fn new(
         api: Arc<Api>,
         after: Bookmark,
-        clock: bool,
+        &Start { clock, allow_gaps, .. }: &Start,
         format: Format,
     ) -> Result<Self, ApiError> {
         let _room = api.memory.lasting(STREAM_BYTES)?;
         api.node.check(after)?;
+        if after.is_past_a_gap() && !allow_gaps {
+            return Err(Stopped::Lost(after.position).into());
+        }
         // The stream compares too, and tells of any other outcome, or of one that a slow disk holds up.
         if let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
             timeout(HEARTBEAT, api.node.verify(after)).await
@@ -97,7 +102,9 @@ impl Reader {
             return Err(GivenUp { stands, needs_repair: true }.into());
         }
         api.monitor.streams.inc();
-        let items = Arc::new(murmuration_bridge::Reader::new(&api.node, after, clock).into());
+        let items =
+            murmuration_bridge::Reader::new(&api.node, after, clock).allowing_gaps(allow_gaps);
+        let items = Arc::new(items.into());
         let mut states = api.node.states();
         let state = states.try_next().unwrap_or((Phase::Stopped, Cause::Stopped));
         Ok(Self {
@@ -209,7 +216,7 @@ pub(super) async fn events(
         true => ("text/event-stream", Format::ServerSentEvent),
         false => ("application/x-ndjson", Format::Line),
     };
-    let reader = Reader::new(api, after, start.clock, format).await?;
+    let reader = Reader::new(api, after, &start, format).await?;
     let chunks = stream::unfold(reader, async |mut reader| {
         Some((Ok::<_, Infallible>(reader.next_lines().await?), reader))
     });

@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, visible_alias = "idempotency-key")]
     key: Option<String>,
 
+    /// For a retry: a position from before the key's first use, so that even a late one makes no second event
+    #[arg(long, value_name = "POSITION", requires = "key")]
+    after: Option<u64>,
+
     /// The topic to publish in
     #[arg(long, value_name = "NAME")]
     topic: Option<Topic>,
@@ -48,7 +52,7 @@ impl Args {
             None => _ = io::stdin().take(READ_BYTES).read_to_end(&mut payload)?,
         }
         let post = Post { topic: self.topic, payload: payload.into() };
-        Ok(print(&client.publish(post, self.key.as_deref()).await?, output)?)
+        Ok(print(&client.publish_again(post, self.key.as_deref(), self.after).await?, output)?)
     }
 }
 
@@ -106,6 +110,7 @@ fn read_lines(lines: &mpsc::Sender<Publication>, topic: Option<Topic>) -> io::Re
             payload: Payload(Bytes::from(line)),
             topic: topic.clone(),
             idempotency_key: None,
+            after: None,
         };
         if lines.blocking_send(event).is_err() {
             return Ok(());

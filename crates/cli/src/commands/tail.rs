@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     cursor: Option<String>,
 
+    /// Go on past events that the peer no longer has. Otherwise their gap is printed, and is an error
+    #[arg(long)]
+    allow_gaps: bool,
+
     /// Stop after this many events
     #[arg(long, short = 'n', value_name = "N")]
     count: Option<u64>,
@@ -89,14 +93,17 @@ impl Args {
         output: Output,
     ) -> anyhow::Result<()> {
         self.commit(client, progress).await?;
-        let mut stream = client.events(progress.after).await;
+        // A gap before the events that it is to print does no harm.
+        let allow_gaps = self.allow_gaps || progress.recent.is_some();
+        let mut stream = client.events_with(progress.after, allow_gaps).await;
         // Once a folder was trusted, positions are refused without their checksums. So they are read up to.
         if let Err(ClientError::Api { problem, .. }) = &stream
             && progress.recent.is_some()
             && let Some(stands) =
                 problem.stands.or((problem.error == "checksum_needed").then_some(0))
         {
-            stream = client.events(Bookmark { position: Position(stands), ..progress.after }).await;
+            let earlier = Bookmark { position: Position(stands), ..progress.after };
+            stream = client.events_with(earlier, allow_gaps).await;
         }
         let mut stream = stream?;
         while progress.events_left > 0 {
@@ -115,6 +122,15 @@ impl Args {
                 // As in `murmuration tail | head`: the reader has all that it wants.
                 if !output.offer(&item, text)? {
                     return Ok(());
+                }
+                if let Item::Gap(GapItem::Lost { through, .. }) = item
+                    && !self.allow_gaps
+                {
+                    // The cursor stays before the gap.
+                    self.commit(client, progress).await?;
+                    bail!(
+                        "events up to position {through} are missing; pass --allow-gaps to go on without them"
+                    );
                 }
                 progress.recent.take_if(|_| position.is_some());
                 progress.after = item.resume_after().unwrap_or(progress.after);

@@ -181,7 +181,7 @@ fn a_position_outside_retention_is_one_lost_gap_that_says_what_to_do() {
     drop(peer);
     let peer = world.start("a", "").live();
     peer.publish(b"last").ok();
-    let items: Vec<_> = peer.items("after=0").take(2).collect();
+    let items: Vec<_> = peer.items("after=0&allow_gaps=true").take(2).collect();
     assert_eq!((&items[0]["reason"], &items[0]["after"]), (&json!("lost"), &json!(0)));
     assert!(items[0]["message"].as_str().unwrap().contains("load a snapshot"));
     assert_eq!(items[1]["position"], items[0]["through"].as_u64().unwrap() + 1);

@@ -7,6 +7,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
+use crate::cursors::commit_to;
 use crate::harness::{Peer, Process, World, eventually, payload, payloads};
 
 /// Publishes from several threads until the peer dies, and gives the receipts with their payloads.
@@ -83,15 +84,9 @@ fn a_cursor_only_moves_forward_and_survives_a_kill() {
     let world = World::new();
     let peer = world.found("a");
     peer.publish_all(&payloads(5, 1));
-    let commit = |position: u64| {
-        peer.call(
-            "PUT /v1/cursors/ledger",
-            &[],
-            json!({ "position": position }).to_string().as_bytes(),
-        )
-    };
+    let commit = |position: u64| commit_to(&peer, "ledger", &json!({ "position": position }));
     assert_eq!(commit(3).ok()["position"], 3);
-    assert_eq!(commit(2).ok()["position"], 3);
+    commit(2).is_error(409, "cursor_moved", "at 3 already");
     commit(6).is_error(409, "not_delivered", "position 5");
 
     drop(peer);

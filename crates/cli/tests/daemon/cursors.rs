@@ -10,7 +10,16 @@ use crate::harness::{Answer, Peer, Process, World, eventually, payloads};
 use crate::owner::{accepted, wait_for};
 
 pub fn commit(peer: &Peer, body: &Value) -> Answer {
-    peer.call("PUT /v1/cursors/r", &[], body.to_string().as_bytes())
+    commit_to(peer, "r", body)
+}
+
+/// Commits in the cursor's present generation, unless the body names one.
+pub fn commit_to(peer: &Peer, name: &str, body: &Value) -> Answer {
+    let (path, mut body) = (format!("/v1/cursors/{name}"), body.clone());
+    if body["generation"].is_null() {
+        body["generation"] = peer.get(&path).json()["generation"].take();
+    }
+    peer.call(&format!("PUT {path}"), &[], body.to_string().as_bytes())
 }
 
 fn stored(peer: &Peer) -> Value {
@@ -113,10 +122,11 @@ fn a_commit_counts_only_in_its_generation_even_after_a_restart() {
 }
 
 #[test]
-fn a_slow_commit_that_names_no_generation_does_not_bring_a_deleted_cursor_back() {
+fn a_slow_commit_does_not_bring_a_deleted_cursor_back() {
     let world = World::new();
     let (peer, _) = host_of_three_events(&world);
-    let (body, mut link) = (r#"{"position": 3}"#, TcpStream::connect(&peer.api).unwrap());
+    let (body, mut link) =
+        (r#"{"position": 3, "generation": 0}"#, TcpStream::connect(&peer.api).unwrap());
     let head = format!(
         "PUT /v1/cursors/r HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {}\r\n\
          Connection: close\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n",
@@ -156,14 +166,22 @@ fn a_checksum_of_zero_is_none() {
 }
 
 #[test]
-fn a_commit_that_names_no_generation_and_comes_after_the_deletion_is_refused() {
+fn a_commit_that_names_no_generation_is_refused() {
     let world = World::new();
     let (peer, events) = host_of_three_events(&world);
+    let is_refused = || {
+        let answer = peer.call("PUT /v1/cursors/r", &[], events[2].to_string().as_bytes());
+        answer.is_error(400, "bad_request", "`generation`");
+    };
+    is_refused();
     commit(&peer, &events[1]).ok();
     delete(&peer);
-    commit(&peer, &events[2]).is_error(409, "cursor_moved", "`generation`");
+    is_refused();
     assert_eq!(stored(&peer)["error"], "not_found");
     assert_eq!(start_over(&peer, &events[0]).ok()["position"], 1);
+    // It may have been sent before the cursor was deleted and made again.
+    is_refused();
+    assert_eq!(stored(&peer)["position"], 1);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::cursors::commit_to;
 use crate::harness::{Answer, PATIENCE, Peer, World, eventually, payload, payloads};
 use crate::openapi;
 
@@ -404,13 +405,11 @@ fn a_stream_that_is_refused_after_it_has_opened_says_why_on_every_route() {
 }
 
 fn commit(peer: &Peer, place: &serde_json::Value) -> serde_json::Value {
-    let json = [("content-type", "application/json")];
-    peer.call("PUT /v1/cursors/reader", &json, place.to_string().as_bytes()).ok()
+    commit_to(peer, "reader", place).ok()
 }
 
 fn position_after_a_refused_commit_of_0(peer: &Peer) -> serde_json::Value {
-    let json = [("content-type", "application/json")];
-    let answer = peer.call("PUT /v1/cursors/reader", &json, br#"{ "position": 0, "history": 0 }"#);
+    let answer = commit_to(peer, "reader", &serde_json::json!({ "position": 0, "history": 0 }));
     answer.is_error(409, "checksum_needed", "delete the cursor");
     peer.get("/v1/cursors/reader").ok()["position"].clone()
 }

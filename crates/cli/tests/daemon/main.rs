@@ -16,6 +16,7 @@ mod demo;
 mod disks;
 mod friends;
 mod games;
+mod gaps;
 mod harness;
 mod keys;
 mod load;

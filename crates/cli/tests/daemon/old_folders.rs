@@ -153,3 +153,27 @@ fn a_migration_refuses_damage_and_another_worlds_file_and_bears_a_torn_tail() {
         .unwrap();
     assert!(world.succeeds(MIGRATE).contains("through position 8"));
 }
+
+/// A migration forgets the keys before it, as ten minutes would.
+#[test]
+fn a_retry_from_before_all_that_its_peer_remembers_is_unknown_and_makes_no_event() {
+    let world = stored(5);
+    world.succeeds(MIGRATE);
+    fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
+    let peer = world.start("new", "").live();
+    let call = |key, after: u64| {
+        peer.call(&format!("POST /v1/events?after={after}"), &[("idempotency-key", key)], b"pay")
+    };
+    let recent = eventually("it is sure of its keys", || {
+        Some(call("recent", 6)).filter(|it| it.status == 200).map(|it| it.json())
+    });
+    assert_eq!(call("recent", 0).ok(), recent);
+    call("old", 5).is_error(504, "unknown", "");
+    let event =
+        |key, after| serde_json::json!({ "payload": "", "idempotency_key": key, "after": after });
+    let batch = serde_json::json!({ "events": [event("older", 0), event("next", 6)] });
+    let results = peer.call("POST /v1/batch", &[], batch.to_string().as_bytes()).ok();
+    assert_eq!([0, 1].map(|it| results["results"][it]["status"].as_u64()), [Some(504), Some(424)]);
+    world.fails("publish pay --data new --key oldest --after 0", "not known");
+    assert_eq!(peer.publish(b"last").ok()["position"], recent["position"].as_u64().unwrap() + 1);
+}

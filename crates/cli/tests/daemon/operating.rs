@@ -98,7 +98,7 @@ fn metrics_pass_promtool_and_hold_every_series_that_the_alerts_use() {
     command.args(["--config", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/peer.toml")]);
     let peer = world.start_with("a", command);
     eventually("an event is accepted", || (peer.publish(b"x").status == 200).then_some(()));
-    peer.call("PUT /v1/cursors/ledger", &[], br#"{"position": 1}"#).ok();
+    peer.call("PUT /v1/cursors/ledger", &[], br#"{"position": 1, "generation": 0}"#).ok();
     let metrics = String::from_utf8(peer.get("/metrics").body).unwrap();
     fs::write(world.path("metrics"), &metrics).unwrap();
     let mut promtool = Command::new("promtool");

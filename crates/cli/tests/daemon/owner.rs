@@ -146,7 +146,7 @@ fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
     drop(a);
     go_on_alone(&b, "b");
     let history = b.events(1).next().unwrap()["history"].clone();
-    let body = format!(r#"{{"position": 2, "history": {history}}}"#);
+    let body = format!(r#"{{"position": 2, "history": {history}, "generation": 0}}"#);
     b.call("PUT /v1/cursors/game", &[], body.as_bytes()).ok();
     drop(b);
     let a = world.start("a", "");
@@ -174,8 +174,9 @@ fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
     assert!(world.succeeds("repair --data b").contains("Nothing was changed"));
     let b = world.start("b", "").live();
     assert_refuses(&b, "go back to a state");
-    b.call("PUT /v1/cursors/game", &[], br#"{"position": 2}"#).is_error(409, "given_up", "");
-    b.call("PUT /v1/cursors/game", &[], br#"{"position": 1}"#).ok();
+    b.call("PUT /v1/cursors/game", &[], br#"{"position": 2, "generation": 0}"#)
+        .is_error(409, "given_up", "");
+    b.call("PUT /v1/cursors/game", &[], br#"{"position": 1, "generation": 0}"#).ok();
     let event = b.items("cursor=game").find(|item| item["type"] == "event").unwrap();
     assert_eq!(payload(&event), b"a");
     assert_ne!(event["history"], history);

@@ -66,3 +66,18 @@ fn what_is_no_place_or_contradicts_itself_is_a_bad_request() {
         commit(&peer, &body).is_error(400, "bad_request", advice);
     }
 }
+
+#[test]
+fn a_time_has_a_place_which_no_earlier_event_can_follow() {
+    let world = World::new();
+    let peer = world.found("a");
+    let early = peer.items("after=0&clock=true").next().unwrap();
+    peer.publish(b"a bid").ok();
+    let event = peer.items(&format!("after={}", early["place"].as_str().unwrap())).next().unwrap();
+    assert_eq!(early["place"], format!("0@0~{}", early["time_ms"]));
+    // As if the world had gone back from a later time.
+    let time_ms = event["time_ms"].as_u64().unwrap();
+    assert_eq!(peer.items(&format!("after=0@0~{time_ms}")).next().unwrap(), event);
+    let end = peer.items(&format!("after=0@0~{}", time_ms + 1)).next().unwrap();
+    assert_eq!([&end["reason"], &end["stands"]], [&serde_json::json!("given_up"), &0.into()]);
+}

@@ -59,17 +59,18 @@ pub(super) struct Cursor {
 
 impl Cursor {
     pub fn new(round_ms: u32, topics: Option<Topics>) -> Self {
-        Self { round_ms, topics, ..Self::default() }
+        Self { round_ms, topics, heeds_time: true, ..Self::default() }
     }
 
     /// Forgets all that the reader has had, and goes by the game's word.
     pub fn reset(&mut self, place: Bookmark) {
-        let Bookmark { position, checksum, .. } = place.normalized();
+        let Bookmark { position, checksum, time_ms, .. } = place.normalized();
         let anchor = checksum
             .filter(|&it| position > Position(0) && it != checksum_of_gap(position))
             .map(|checksum| Anchor { position, checksum, is_own: false, is_confirmed: false });
         let blank = Self::new(self.round_ms, self.topics.take());
-        *self = Self { place, anchor, heeds_time: self.heeds_time, ..blank };
+        let (place, time) = (Bookmark { time_ms: 0, ..place }, Duration::from_millis(time_ms));
+        *self = Self { place, time, anchor, heeds_time: self.heeds_time, ..blank };
     }
 
     /// The same for a place that the game has given, which may be of any run.
@@ -286,7 +287,8 @@ impl Cursor {
 
     fn tell_time(&mut self, time: Duration) {
         self.time = time;
-        self.items.push(Item { delivery: Delivery::Time(time), time, place: self.place });
+        let place = Bookmark { time_ms: time.as_millis() as u64, ..self.place };
+        self.items.push(Item { delivery: Delivery::Time(time), time, place });
     }
 }
 

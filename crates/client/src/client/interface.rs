@@ -26,7 +26,7 @@ pub struct Config {
 /// Where a client's stream begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// After this place. What no gateway retains comes as one lost gap.
+    /// After this place. What no gateway retains comes as one lost gap, and the next read [fails](Ended::Lost).
     After(Bookmark),
     /// As late as is quick: at the latest checkpoint, or for some topics at the present.
     Recent,
@@ -38,6 +38,11 @@ pub enum Start {
 impl Start {
     pub(super) fn place(self) -> Bookmark {
         if let Self::After(place) = self { place } else { Bookmark::default() }
+    }
+
+    /// The end of the lost gap that it is the place of.
+    pub(super) fn gap(self) -> Option<Position> {
+        self.place().is_past_a_gap().then_some(self.place().position)
     }
 }
 
@@ -131,6 +136,11 @@ pub enum Ended {
         "position {0} may have had other events, as after a restored backup; give the whole place that came with an item, or start again from a snapshot"
     )]
     ChecksumNeeded(Position),
+    /// The reader has had a lost gap through this position, and has not [allowed](crate::Client::allow_gaps) those.
+    #[error(
+        "this reader lacks events up to position {0}, so it cannot read on; start again from a snapshot, or allow gaps if it can do without them"
+    )]
+    Lost(Position),
     /// The world has moved to rules that this release does not know.
     #[error("this world has moved to a later version; update the game")]
     TooOld,

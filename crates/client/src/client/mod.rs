@@ -27,8 +27,8 @@ use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
-    HistoryId, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer,
-    Phase, Position, Post, Refused, Round, Ticket, Time,
+    Gap, HistoryId, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed,
+    Offer, Phase, Position, Post, Refused, Round, Ticket, Time,
 };
 
 use self::connections::{Connections, Needs};
@@ -42,7 +42,7 @@ use self::reader::{Hands, Reader, Trouble};
 pub use self::sections::SealedSections;
 use self::trust::Trust;
 use crate::wire::{Hello, MAX_REPLY_BYTES, Object, Reply, Request, Standing, VERSION};
-use crate::{ConnectionId, Link};
+use crate::{ConnectionId, Delivery, Link};
 
 /// It looks at its connections this often. If it is woken much later, it takes itself to have been paused.
 const TICK: Duration = Duration::from_millis(200);
@@ -80,6 +80,9 @@ pub struct Client {
     gains: (BTreeSet<Object>, Round),
     /// Its start, if that names no place, until it is first live or the game has read anything.
     open_start: Option<Start>,
+    /// The end of the lost gap that the game has last read, or was started after.
+    gap: Option<Position>,
+    allows_gaps: bool,
     ended: Option<Ended>,
 }
 
@@ -121,6 +124,8 @@ impl Client {
             unknown_since: None,
             gains: Default::default(),
             open_start: Some(start).filter(|it| !matches!(it, Start::After(_))),
+            gap: start.gap(),
+            allows_gaps: false,
             ended: None,
             link,
         }
@@ -133,18 +138,34 @@ impl Client {
             std::mem::take(&mut self.hands.inbox).cut.filter(|it| Start::After(it.0) == start);
         self.hands.outbox.keys.go_back(cut.map_or(Position(0), |it| it.0.position));
         self.ended.take_if(|it| {
-            matches!(it, Ended::GivenUp(_) | Ended::UnknownHistory | Ended::ChecksumNeeded(_))
+            matches!(
+                it,
+                Ended::GivenUp(_)
+                    | Ended::UnknownHistory
+                    | Ended::ChecksumNeeded(_)
+                    | Ended::Lost(_)
+            )
         });
-        self.open_start = None;
+        (self.open_start, self.gap) = (None, start.gap());
         self.read_from(start);
         self.wake(now);
     }
 
-    /// Says that the game acts on the world's time, as by timers. The client then ends with [`Ended::GivenUp`] if the
-    /// world gives up rounds whose time it has handed out, even if they had no events. Otherwise it reads on, and
-    /// its stream goes back to the time of the next event.
+    /// Has it end with [`Ended::GivenUp`] if the world gives up rounds whose time it has handed out, even if they
+    /// had no events. That is the default.
     pub fn heed_time(&mut self) {
         self.hands.cursor.heeds_time = true;
+    }
+
+    /// Says that the game does not act on the world's time. If the world gives up only rounds with no events, the
+    /// client then reads on, and its stream goes back to the time of the next event.
+    pub fn ignore_time(&mut self) {
+        self.hands.cursor.heeds_time = false;
+    }
+
+    /// Has it read on past lost gaps. Otherwise the read after one ends it with [`Ended::Lost`].
+    pub fn allow_gaps(&mut self) {
+        self.allows_gaps = true;
     }
 
     /// Says that an earlier run may have published with this idempotency key, after its [status](Status::round) had
@@ -245,7 +266,20 @@ impl Client {
 
     /// The next thing for the game, if there is one. Call it at any pace.
     pub fn read(&mut self, now: Time) -> Option<Reading> {
+        if let Some(through) = self.gap.filter(|_| !self.allows_gaps) {
+            if self.ended.is_none() {
+                self.end(Ended::Lost(through));
+            }
+            return None;
+        }
         let reading = self.hands.inbox.pop();
+        if let Some(Reading::Item(Item {
+            delivery: Delivery::Gap(Gap::Lost { through, .. }),
+            ..
+        })) = reading
+        {
+            self.gap = Some(through);
+        }
         self.open_start.take_if(|_| reading.is_some());
         if let (None, None, Some((place, time))) = (&reading, self.ended, self.hands.inbox.cut) {
             self.restart(now, Start::After(place));

@@ -24,15 +24,19 @@ pub struct Bookmark {
     /// wherever the peer has others, even if no recovery explains that, as after a restored backup.
     #[serde(default)]
     pub checksum: Option<u32>,
+    /// The world time that the reader was told after that position, or zero. With it a reader is refused if the next
+    /// event is earlier, as after a recovery. Only the text of a place has this, and serde leaves it out.
+    #[serde(skip)]
+    pub time_ms: u64,
 }
 
 impl Bookmark {
-    /// The longest text of a place.
+    /// The longest text of a place, without its time.
     pub const MAX_TEXT_BYTES: usize = 52;
 
     /// A position in a known history.
     pub fn new(position: Position, history: HistoryId) -> Self {
-        Self { position, history: Some(history), checksum: None }
+        Self { history: Some(history), ..position.into() }
     }
 
     /// The same place, with a history and a checksum that were saved beside it. Those must not differ
@@ -46,6 +50,11 @@ impl Bookmark {
         agrees.then_some(place).ok_or(BadPlace::Contradictory)
     }
 
+    /// Whether it is the place of a lost gap, whose reader lacks the events up to here.
+    pub fn is_past_a_gap(self) -> bool {
+        self.position > Position(0) && self.checksum == Some(checksum_of_gap(self.position))
+    }
+
     /// The same place, without a checksum of zero.
     #[doc(hidden)]
     pub fn normalized(self) -> Self {
@@ -55,7 +64,7 @@ impl Bookmark {
 
 impl From<Position> for Bookmark {
     fn from(position: Position) -> Self {
-        Self { position, history: None, checksum: None }
+        Self { position, ..Self::default() }
     }
 }
 
@@ -72,12 +81,13 @@ pub enum BadPlace {
     Contradictory,
 }
 
-/// `POSITION@HISTORY:CHECKSUM`, without the parts that it lacks. All of it can stand in a URL.
+/// `POSITION@HISTORY:CHECKSUM~TIME`, without the parts that it lacks. All of it can stand in a URL.
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.position.0)?;
         self.history.map_or(Ok(()), |history| write!(f, "@{}", history.0))?;
-        self.checksum.map_or(Ok(()), |checksum| write!(f, ":{checksum}"))
+        self.checksum.map_or(Ok(()), |checksum| write!(f, ":{checksum}"))?;
+        if self.time_ms > 0 { write!(f, "~{}", self.time_ms) } else { Ok(()) }
     }
 }
 
@@ -89,10 +99,12 @@ impl FromStr for Bookmark {
             let Some((rest, part)) = text.split_once(mark) else { return Ok((text, None)) };
             Ok((rest, Some(part.parse().map_err(|_| BadPlace::Unreadable)?)))
         }
+        let (text, time_ms) = last_part(text, '~')?;
         let (text, checksum) = last_part(text, ':')?;
         let (text, history) = last_part(text, '@')?;
         let position = Position(text.parse().map_err(|_| BadPlace::Unreadable)?);
-        Ok(Self { position, history: history.map(HistoryId), checksum }.normalized())
+        let (history, time_ms) = (history.map(HistoryId), time_ms.unwrap_or(0));
+        Ok(Self { position, history, checksum, time_ms }.normalized())
     }
 }
 
@@ -138,7 +150,7 @@ mod tests {
     fn a_place_survives_as_text_with_any_of_its_parts() {
         let longest = format!("{0}@{0}:{1}", u64::MAX, u32::MAX);
         assert_eq!(longest.len(), Bookmark::MAX_TEXT_BYTES);
-        for text in ["0", "15", "15@0", "15:9", "15@7:9", &longest] {
+        for text in ["0", "15", "15@0", "15:9", "15@7:9", "0~5", "15@7:9~5", &longest] {
             assert_eq!(text.parse::<Bookmark>().unwrap().to_string(), text);
         }
         assert_eq!("15@7:0".parse(), Ok(Bookmark::new(Position(15), HistoryId(7))));
@@ -146,6 +158,12 @@ mod tests {
         {
             assert_eq!(text.parse::<Bookmark>(), Err(BadPlace::Unreadable), "{text}");
         }
+    }
+
+    #[test]
+    fn a_place_that_a_game_saved_with_an_earlier_release_is_read() {
+        let (saved, place) = ([15, 1, 7, 1, 9], "15@7:9".parse::<Bookmark>().unwrap());
+        assert_eq!(murmuration_chain::types::codec::unpack(&saved), Ok(place));
     }
 
     #[test]

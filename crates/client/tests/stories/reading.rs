@@ -114,8 +114,22 @@ fn history_is_lost_only_if_no_gateway_has_it_and_then_as_one_gap() {
 
     town.houses[2].oldest = checkpoint.round;
     town.run(1.0);
-    let late = town.join_from_the_beginning();
+    let [late, strict] = [(); 2].map(|()| town.join_from_the_beginning());
+    town.players[late].client.allow_gaps();
     town.run(8.0);
+    let place = town.players[strict].items.last().unwrap().1.place;
+    let resumed = town.join(town.config(Start::After(place)));
+    town.run(1.0);
+    assert_eq!(town.players[strict].gaps(), town.players[late].gaps());
+    for player in [strict, resumed] {
+        assert_eq!(town.players[player].ended, Some(Ended::Lost(checkpoint.position)));
+        assert_eq!(town.players[player].events(), []);
+    }
+    let start = Start::After(town.players[late].client.status().place);
+    town.players[strict].client.restart(town.now, start);
+    town.chatter(1.0, 10);
+    town.run(8.0);
+    assert_eq!(town.players[strict].events().last(), town.houses[0].events.last());
     assert_eq!(
         town.players[late].gaps(),
         [Gap::Lost { after: Position(0), through: checkpoint.position }]

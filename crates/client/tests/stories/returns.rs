@@ -120,7 +120,6 @@ fn a_link_that_names_its_history_leads_into_no_fork_of_a_recovered_world() {
 }
 
 #[test]
-#[should_panic(expected = "the client follows a fork")]
-fn known_issue_a_link_of_an_earlier_release_leads_into_a_fork_of_a_recovered_world() {
+fn a_link_of_an_earlier_release_leads_into_no_fork_of_a_recovered_world() {
     join_a_fork_of_a_recovered_world(false);
 }

@@ -57,7 +57,7 @@ fn go_back_at_random(seed: u64) {
     for player in 0..4 {
         town.join(Config { topics: topics_of(player), ..town.config(beginning) });
     }
-    town.players[2..].iter_mut().for_each(|it| it.client.heed_time());
+    town.players[..2].iter_mut().for_each(|it| it.client.ignore_time());
     town.houses.iter_mut().for_each(|it| it.budget = 1 << 30);
     town.run(4.0);
     babble(&mut town, &mut rng);
@@ -127,7 +127,6 @@ fn open_and_returning_clients_match_a_new_one_or_are_told_after_any_restored_bac
 fn a_game_that_acts_on_the_time_is_told_of_given_up_empty_rounds_before_any_event_follows() {
     let mut town = Town::of(3);
     let players = [town.join_from_the_beginning(), town.join_for_ore(Start::Recent)];
-    town.players.iter_mut().for_each(|it| it.client.heed_time());
     town.chatter(3.0, 10);
     town.run(2.0);
     town.houses[0].is_down = true;
@@ -218,7 +217,6 @@ fn a_client_outwaits_a_gateway_that_is_cut_off_and_gives_nothing_up() {
         config.link.gateways.extend(town.link(2).gateways);
         town.join(config)
     });
-    town.players.iter_mut().for_each(|it| it.client.heed_time());
     town.chatter(40.0, 4000);
     town.houses[2].budget = 1 << 20;
     town.houses[..2].iter_mut().for_each(|it| it.lie = Some(Box::new(|_| None)));
@@ -374,7 +372,6 @@ fn a_restore_that_loses_only_empty_rounds_does_not_stop_a_clients_clock_untold()
     let mut town = Town::of(1);
     let backup = town.houses[0].log.clone();
     let player = town.join_for_ore(Start::Recent);
-    town.players[player].client.heed_time();
     town.run(50.0);
     let before = town.players[player].client.status().time;
     town.restore(backup);

@@ -440,6 +440,21 @@ fn a_run_goes_on_while_other_keys_fill_the_table_and_is_known_long_after() {
 }
 
 #[test]
+fn a_key_that_has_expired_is_known_to_be_forgotten() {
+    let mut village = Village::of(3);
+    let first = village.call("pay").unwrap().position;
+    assert!(village.use_keys(0..2000));
+    let last = village.call("last").unwrap().position;
+    let doubts = |village: &mut Village| {
+        let uses = [("pay", first - 1), ("last", Position(0)), ("new", last)];
+        uses.map(|(key, at)| village.with(CALLER, |it, _| it.may_have_forgotten(key.as_ref(), at)))
+    };
+    assert_eq!(doubts(&mut village), [false; 3]);
+    village.run(700.0);
+    assert_eq!(doubts(&mut village), [true, false, false]);
+}
+
+#[test]
 fn a_run_can_begin_while_other_keys_fill_the_table() {
     let mut village = Village::of(3);
     assert!(!village.use_keys(0..140_000));

@@ -161,7 +161,7 @@ impl Api {
     }
 
     async fn subscribe(&self, position: &AtomicU64) -> anyhow::Result<Incoming> {
-        let path = format!("events?after={}", position.load(Ordering::Relaxed));
+        let path = format!("events?allow_gaps=true&after={}", position.load(Ordering::Relaxed));
         loop {
             let request = self.request(Method::GET, &path).body(Full::default())?;
             if let Ok(response) = self.client.request(request).await {

@@ -90,9 +90,19 @@ impl Client {
         _ = self.wake.try_send(());
     }
 
-    /// Says that the game acts on the world's time, so that it is told [if that is given up](client::Client::heed_time).
+    /// Has it end if a time that it has handed out [is given up](client::Client::heed_time), which is the default.
     pub fn heed_time(&self) {
         lock(&self.inner).client.heed_time();
+    }
+
+    /// Says that the game [does not act on the world's time](client::Client::ignore_time).
+    pub fn ignore_time(&self) {
+        lock(&self.inner).client.ignore_time();
+    }
+
+    /// Has it read on past lost gaps. Otherwise the read after one ends it with [`Ended::Lost`].
+    pub fn allow_gaps(&self) {
+        lock(&self.inner).client.allow_gaps();
     }
 
     /// Makes the retry of an earlier run's call safe. `since` is the round of that run's status before its call.
@@ -120,7 +130,12 @@ impl Client {
             let found = {
                 let inner = &mut *lock(&self.inner);
                 let now = inner.now();
-                look(&mut inner.client, now).map(Ok).or(inner.ended.map(Err))
+                let found = look(&mut inner.client, now).map(Ok).or(inner.ended.map(Err));
+                // A read can end the client.
+                if found.is_none() && inner.client.poll_timeout().is_none() {
+                    _ = self.wake.try_send(());
+                }
+                found
             };
             match found {
                 Some(found) => return found,

@@ -110,7 +110,7 @@ impl Judge {
     /// The same place with its history, unless a recovery has given up what was read up to there. It is
     /// `None` while the peer lacks the recoveries to tell.
     pub fn check(&self, place: Bookmark) -> Result<Option<Bookmark>, Stopped> {
-        let (Bookmark { position, history, checksum }, histories) = (place, &self.histories);
+        let (Bookmark { position, history, checksum, .. }, histories) = (place, &self.histories);
         if history > Some(histories.latest())
             || matches!(histories.lineage(HistoryId(0)), Lineage::Unknown(_))
         {
@@ -146,7 +146,8 @@ impl Judge {
         let histories = &self.histories;
         let is_known = !matches!(histories.lineage(HistoryId(0)), Lineage::Unknown(_))
             && self.log_stands_through.is_none_or(|stands| position <= stands);
-        Bookmark { position, history: is_known.then(|| histories.history_at(position)), checksum }
+        let history = is_known.then(|| histories.history_at(position));
+        Bookmark { history, checksum, ..position.into() }
     }
 }
 

@@ -59,7 +59,7 @@ impl State {
     /// A place stands if no recovery gave it up, and either its checksum is one of this peer's for that
     /// position, or there is none to compare and the rest can mean only one thing.
     pub async fn verify(&self, place: Bookmark) -> Result<Verdict, Stopped> {
-        let Bookmark { position, history, checksum } = place;
+        let Bookmark { position, history, checksum, .. } = place;
         // The judge hears of a recovery before the feed has any event that follows it.
         let is_ahead = position > self.feed.borrow().head;
         let (checked, is_ambiguous) = {

@@ -14,14 +14,15 @@ use crate::stream::bookmark::checksum_of_gap;
 use crate::stream::clock::Clock;
 use crate::stream::feed::Cursor;
 use crate::stream::source::{Batch, Source};
-use crate::{Bookmark, Delivery, Gap, HistoryId, Position, Stopped, lock};
+use crate::{Bookmark, Delivery, Gap, GivenUp, HistoryId, Position, Stopped, lock};
 
 type Wait<T> = Pin<Box<dyn Future<Output = Result<T, Stopped>> + Send>>;
 
 /// Everything that a peer delivers after some position: each event once, in order, and only after
 /// it is on the disk.
 ///
-/// Read it at any pace. What has left the log meanwhile comes as one [`Gap::Lost`](crate::Gap).
+/// Read it at any pace. What has left the log meanwhile comes as one [`Gap::Lost`](crate::Gap). Every read after
+/// that fails with [`Stopped::Lost`], so load a snapshot and subscribe after its place, or [allow gaps](Self::allow_gaps).
 /// Reports of late events take no position, so a new subscription repeats those at its start.
 pub struct Subscription {
     source: Source,
@@ -34,7 +35,12 @@ pub struct Subscription {
     confirmation: Option<Wait<Bookmark>>,
     fetch: Option<Wait<Batch>>,
     ended: bool,
+    /// The last position that it has handed out, or begins after, is the end of a lost gap.
+    is_past_a_gap: bool,
+    allows_gaps: bool,
     time: Duration,
+    /// The reader has been told that time since its last position.
+    is_told: bool,
     /// The wake-up that was just handed out. It may be earlier than `time`, which a resumed stream lacks.
     woken: Option<Duration>,
     wake_ups: BTreeSet<Duration>,
@@ -49,7 +55,7 @@ pub struct Subscription {
 
 impl Subscription {
     pub(crate) fn new(source: Source, place: Bookmark) -> Self {
-        let Bookmark { position, history, checksum } = place.normalized();
+        let Bookmark { position, history, checksum, time_ms } = place.normalized();
         let (clock, is_confirmed) = (*source.clock.borrow(), source.is_showdown);
         Self {
             source,
@@ -61,7 +67,10 @@ impl Subscription {
             confirmation: None,
             fetch: None,
             ended: false,
-            time: Duration::ZERO,
+            is_past_a_gap: place.is_past_a_gap(),
+            allows_gaps: false,
+            time: Duration::from_millis(time_ms),
+            is_told: time_ms > 0,
             woken: None,
             wake_ups: BTreeSet::new(),
             follows_clock: false,
@@ -98,7 +107,14 @@ impl Subscription {
 
     /// That position, with what tells it from any other of that number. Subscribe after it to resume, at this peer or any other.
     pub fn bookmark(&self) -> Bookmark {
-        Bookmark { position: self.cursor.position, history: self.history, checksum: self.checksum }
+        let time_ms = if self.is_told { self.time.as_millis() as u64 } else { 0 };
+        let (history, checksum) = (self.history, self.checksum);
+        Bookmark { position: self.cursor.position, history, checksum, time_ms }
+    }
+
+    /// Has it read on past lost gaps, for a reader that needs no whole history, such as a chat or a monitor.
+    pub fn allow_gaps(&mut self) {
+        self.allows_gaps = true;
     }
 
     /// The world's time at the last event, join, leave or wake-up that was handed out: the length of the
@@ -140,6 +156,9 @@ impl Subscription {
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Delivery, Stopped>> {
+        if self.is_past_a_gap && !self.allows_gaps {
+            return Poll::Ready(Err(Stopped::Lost(self.cursor.position)));
+        }
         if !self.is_confirmed {
             let (source, place) = (&self.source, self.bookmark());
             let start = || Box::pin(source.clone().confirm(place)) as _;
@@ -167,14 +186,21 @@ impl Subscription {
             outcome?;
         }
         let reached = match self.ready.0.front() {
+            Some((Delivery::Gap(_), ..)) => None,
             Some(&(_, moment, _)) => Some(self.clock.time_of(moment)),
             None if wants_time => self.poll_clock(cx),
             _ => None,
         };
+        // The rounds in which that time passed with no event are no longer the world's.
+        let told = Duration::from_millis(self.bookmark().time_ms);
+        if !self.ready.0.is_empty() && reached.is_some_and(|next| next < told) {
+            let stands = self.cursor.position;
+            return Poll::Ready(Err(GivenUp { stands, needs_repair: false }.into()));
+        }
         let reached = reached.unwrap_or_default().max(self.time);
         if let Some(&due) = self.wake_ups.first().filter(|&&due| due <= reached) {
             self.wake_ups.remove(&due);
-            (self.time, self.woken) = (self.time.max(due), Some(due));
+            (self.time, self.woken, self.is_told) = (self.time.max(due), Some(due), true);
             return Poll::Ready(Ok(Delivery::Time(due)));
         }
         let (deliveries, histories) = &mut self.ready;
@@ -185,6 +211,8 @@ impl Subscription {
                         Delivery::Gap(Gap::Lost { through, .. }) => Some(checksum_of_gap(through)),
                         _ => checksum,
                     };
+                    (self.is_past_a_gap, self.is_told) =
+                        (matches!(delivery, Delivery::Gap(_)), false);
                 }
                 self.cursor.pass(&delivery);
                 self.history = Some(histories.history_at(self.cursor.position));
@@ -194,6 +222,7 @@ impl Subscription {
             None => return Poll::Pending,
         };
         self.time = reached;
+        self.is_told |= matches!(delivery, Delivery::Time(_));
         self.woken.take_if(|_| !matches!(delivery, Delivery::Gap(_)));
         Poll::Ready(Ok(delivery))
     }

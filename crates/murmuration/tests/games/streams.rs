@@ -76,8 +76,7 @@ fn a_newcomer_that_has_skipped_to_a_position_gives_it_the_same_place_as_the_othe
 }
 
 #[test]
-#[should_panic(expected = "an earlier event follows")]
-fn known_issue_a_reader_that_changes_peers_is_not_told_that_its_wake_up_was_given_up() {
+fn a_reader_that_changes_peers_is_told_that_its_wake_up_was_given_up() {
     let game = Game::new(20);
     let (ann, bob) = game.two();
     ann.leave().wait().unwrap();
@@ -88,4 +87,29 @@ fn known_issue_a_reader_that_changes_peers_is_not_told_that_its_wake_up_was_give
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["a bid"]);
     assert!(next(&mut ann.subscribe(stream.bookmark())).is_err(), "an earlier event follows");
+    assert_eq!(
+        next(&mut ann.subscribe(Bookmark { time_ms: 0, ..stream.bookmark() })).unwrap(),
+        "a bid"
+    );
+}
+
+#[test]
+fn no_read_passes_a_lost_gap_until_gaps_are_allowed() {
+    let game = Game { retention_bytes: 1 << 20, ..fast_world(20) };
+    let ann = game.enter("ann", None);
+    (0..4).for_each(|_| pass_checkpoint(&ann));
+    let mut stream = ann.subscribe(Position(0));
+    until(|| {
+        stream = ann.subscribe(Position(0));
+        matches!(next_item(&mut stream), Ok(Delivery::Gap(Gap::Lost { .. })))
+    });
+    let (through, saved) = (stream.position(), stream.bookmark().to_string());
+    for mut stream in [stream, ann.subscribe(saved.parse::<Bookmark>().unwrap())] {
+        stream.wake_at(Duration::ZERO);
+        for _ in 0..2 {
+            assert!(matches!(stream.try_next(), Err(Stopped::Lost(it)) if it == through));
+        }
+        stream.allow_gaps();
+        until(|| matches!(next_item(&mut stream).unwrap(), Delivery::Event(_)));
+    }
 }

@@ -167,6 +167,7 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
     let (mut game, mut bot) =
         (Game::new(node.clone()).unwrap(), Bot::new(node.id(), fastrand::u64(..)));
     let mut stream = node.subscribe(own_newest);
+    stream.allow_gaps();
     let mut moves = tokio::time::interval(Duration::from_millis(20));
     loop {
         let news = tokio::select! {
