@@ -81,6 +81,13 @@ namespace Murmuration
         internal static extern Code murmuration_publish_in(void* peer, byte* topic, byte* payload, System.UIntPtr length, byte* idempotency_key, [MarshalAs(UnmanagedType.U1)] bool is_key_new, ulong tag);
 
         /// <summary>
+        ///  Says that the next call with this key is a retry, and that the first came `after` that position. If the peer has
+        ///  forgotten that far back, the retry ends as `UNKNOWN` and makes no second event. Call it for a retry after a restart.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_recall_key", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_recall_key(void* peer, byte* idempotency_key, ulong after);
+
+        /// <summary>
         ///  Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
         ///  delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
         ///  `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -105,6 +112,12 @@ namespace Murmuration
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_load_snapshot", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_load_snapshot(void* peer, ulong at_least);
+
+        /// <summary>
+        ///  Has the stream go on past each `LOST_GAP`, for a program that needs no whole history, or only publishes.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_allow_gaps", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_allow_gaps(void* peer);
 
         /// <summary>
         ///  Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
@@ -486,7 +499,7 @@ namespace Murmuration
         /// </summary>
         public ulong position;
         /// <summary>
-        ///  For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+        ///  For an event, a join, a leave, a lost gap, a time, a snapshot or an accepted event, the opaque text that tells its
         ///  position from any other of that number. Save it with your state, and start with it as `place`.
         /// </summary>
         public fixed byte place[64];
@@ -886,7 +899,7 @@ namespace Murmuration
         /// </summary>
         Desync,
         /// <summary>
-        ///  The peer lacks events of a showdown.
+        ///  A stream or a showdown lacks events. Load a snapshot.
         /// </summary>
         Lost,
         /// <summary>
@@ -1014,6 +1027,11 @@ namespace Murmuration
         ///  position, and start again.
         /// </summary>
         GivenUp = -5,
+        /// <summary>
+        ///  The stream lacks events up to the item's `position`, and goes no further. The peer runs on. Call
+        ///  `murmuration_load_snapshot`, or `murmuration_allow_gaps`.
+        /// </summary>
+        Lost = -6,
     }
 
     /// <summary>
@@ -1049,7 +1067,8 @@ namespace Murmuration
         /// </summary>
         LateGap,
         /// <summary>
-        ///  This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`.
+        ///  This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`, or the next poll
+        ///  fails with `MURMURATION_CODE_LOST`.
         /// </summary>
         LostGap,
         /// <summary>

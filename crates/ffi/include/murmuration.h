@@ -94,7 +94,7 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_NOT_DELIVERED,
   // The game's state differs from the world's.
   MURMURATION_ERROR_CODE_DESYNC,
-  // The peer lacks events of a showdown.
+  // A stream or a showdown lacks events. Load a snapshot.
   MURMURATION_ERROR_CODE_LOST,
   // An owner's command needs a live peer.
   MURMURATION_ERROR_CODE_NOT_LIVE,
@@ -146,6 +146,9 @@ enum MurmurationCode
   // the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
   // position, and start again.
   MURMURATION_CODE_GIVEN_UP = -5,
+  // The stream lacks events up to the item's `position`, and goes no further. The peer runs on. Call
+  // `murmuration_load_snapshot`, or `murmuration_allow_gaps`.
+  MURMURATION_CODE_LOST = -6,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -186,7 +189,8 @@ enum MurmurationKind
   MURMURATION_KIND_EVENT,
   // `count` events came too late. No peer delivers them, so the world is intact.
   MURMURATION_KIND_LATE_GAP,
-  // This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`.
+  // This stream lacks the `count` events up to `position`. Call `murmuration_load_snapshot`, or the next poll
+  // fails with `MURMURATION_CODE_LOST`.
   MURMURATION_KIND_LOST_GAP,
   // The event that you published with `tag` has its place, at `position`.
   MURMURATION_KIND_ACCEPTED,
@@ -508,7 +512,7 @@ typedef struct {
   MurmurationCause cause;
   // A position in the stream, counted from 1. It is the same at every peer.
   uint64_t position;
-  // For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+  // For an event, a join, a leave, a lost gap, a time, a snapshot or an accepted event, the opaque text that tells its
   // position from any other of that number. Save it with your state, and start with it as `place`.
   char place[64];
   // A part of that place.
@@ -616,6 +620,12 @@ MurmurationCode murmuration_publish_in(MurmurationPeer *peer,
                                        bool is_key_new,
                                        uint64_t tag);
 
+// Says that the next call with this key is a retry, and that the first came `after` that position. If the peer has
+// forgotten that far back, the retry ends as `UNKNOWN` and makes no second event. Call it for a retry after a restart.
+MurmurationCode murmuration_recall_key(MurmurationPeer *peer,
+                                       const char *idempotency_key,
+                                       uint64_t after);
+
 // Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 // delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
 // `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -639,6 +649,9 @@ MurmurationCode murmuration_put_snapshot(MurmurationPeer *peer,
 // `NO_SNAPSHOT`, or else an error of the poll. `SNAPSHOT` cancels all wake-ups and showdowns: ask
 // again for those of its state.
 MurmurationCode murmuration_load_snapshot(MurmurationPeer *peer, uint64_t at_least);
+
+// Has the stream go on past each `LOST_GAP`, for a program that needs no whole history, or only publishes.
+MurmurationCode murmuration_allow_gaps(MurmurationPeer *peer);
 
 // Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
 // that is earlier, and before all that is not.
