@@ -43,6 +43,9 @@ enum Past {
 /// A commitment's event, and the world time by which it must be delivered, in milliseconds.
 pub(crate) type Commitment = (Bytes, u64);
 
+/// What a page has to store for a move with this ID, or for a commitment.
+pub(crate) type Record = (Option<MoveId>, Vec<u8>);
+
 /// Where an outbox is written as it changes.
 trait Shelf: Send + Sync {
     /// Adds to the end, and perhaps waits for the disk. Returns false if the whole must be written instead.
@@ -67,7 +70,7 @@ pub(crate) struct Outbox {
     world: String,
     shelf: Option<Box<dyn Shelf>>,
     /// A [page] has these in place of a shelf: the records that it has yet to take.
-    records: Option<Vec<(Option<MoveId>, Vec<u8>)>>,
+    records: Option<Vec<Record>>,
     /// The moves whose records a page has yet to store.
     pub unstored: BTreeSet<MoveId>,
     /// Entries that the shelf lacks.

@@ -3,8 +3,8 @@
 //! Each move and commitment becomes a *record*, which is an outbox of that one entry. A move is neither predicted
 //! nor sent until its record is stored. The page now and then folds all records into one, which is the whole outbox.
 
-use super::Outbox;
 use super::format::Entry;
+use super::{Outbox, Record};
 use crate::turns::LAP;
 use crate::{GameError, MoveId};
 
@@ -25,8 +25,8 @@ impl Outbox {
         self.records.get_or_insert_default().push((id, record));
     }
 
-    /// The records that were made since the last call, each with its move's ID unless it is a commitment's.
-    pub fn take_records(&mut self) -> Vec<(Option<MoveId>, Vec<u8>)> {
+    /// The records that were made since the last call.
+    pub fn take_records(&mut self) -> Vec<Record> {
         self.records.as_mut().map(std::mem::take).unwrap_or_default()
     }
 

@@ -10,7 +10,7 @@ use super::report::Update;
 use super::{Opening, Request, Shell, bytes, parse};
 use crate::client::Engine;
 use crate::context::millis;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Record};
 use crate::{GameError, MoveId, News};
 
 /// An update runs about so many rules, which take a script a few milliseconds.
@@ -54,7 +54,7 @@ impl ClientSession {
     }
 
     /// The records to store, each with its move's ID, and whether the outbox has changed in any other way.
-    pub fn take_records(&mut self) -> (Vec<(Option<MoveId>, Vec<u8>)>, bool) {
+    pub fn take_records(&mut self) -> (Vec<Record>, bool) {
         let outbox = &mut self.engine.player.outbox;
         (outbox.take_records(), outbox.take_changed())
     }

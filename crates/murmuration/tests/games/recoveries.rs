@@ -333,6 +333,7 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     assert!(matches!(read(&mut stream), Delivery::Gap(Gap::Lost { .. })));
     // So is one that connects again straight after the gap.
     for mut stream in [bob.subscribe(stream.bookmark()), stream] {
+        stream.allow_gaps();
         while !matches!(read(&mut stream), Delivery::Event(it) if it.payload == "later") {}
     }
 }
@@ -959,6 +960,7 @@ fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_call
     let bob = game.run(options);
     let start = bob.stats().log.retained_after;
     let mut stream = bob.subscribe(Position(0));
+    stream.allow_gaps();
     let load = |place: Bookmark| {
         bob.put_snapshot(place, "state").wait().unwrap();
         bob.snapshot(place.position).wait().unwrap().map(|it| it.bookmark())
