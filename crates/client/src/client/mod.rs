@@ -178,8 +178,8 @@ impl Client {
     /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
     /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
     ///
-    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes.
-    /// Ledger version 1 forgets a key sooner once all clients have used 65,536 more, unless it is [recalled](Self::recall_key).
+    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes, or
+    /// for good if the key is [recalled](Self::recall_key).
     pub fn publish(
         &mut self,
         now: Time,
