@@ -54,7 +54,9 @@ class Daemon:
 @pytest.fixture
 def peers(tmp_path: Path) -> Iterator[list[Daemon]]:
     world = tmp_path / "world.toml"
-    subprocess.run([PROGRAM, "world", "new", "--friends", "--round-ms", "25", "--out", world], check=True)
+    subprocess.run(
+        [PROGRAM, "world", "new", "--friends", "--round-ms", "25", "--out", world], check=True
+    )
     peers = [Daemon(world, "data", "--found")]
     try:
         for name in ("second", "third"):
