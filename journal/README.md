@@ -794,7 +794,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [2527](2527-many-words-after-a-ticket.md) A ticket with over 100 words after it was called cut short
 - [2528](2528-no-link-over-a-slow-path.md) No link opens where a round trip takes over about 2.25 s
 - [3101](3101-a-place-from-a-closed-log.md) A peer that was stopping gave a place with no checksum
-- [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085
 - [4000](4000-locks-and-links.md) A second machine on a share was not refused, and a rename replaced a link
 - [4001](4001-a-bans-last-round.md) The round that seals a ban is its last
 - [4002](4002-what-old-and-damaged-logs-need.md) A spare checkpoint, segments with no link, and worlds that were migrated early
@@ -802,3 +801,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4004](4004-nothing-small-waits-for-bulk.md) A paused terminal, a newcomer's own requests and a stalled spectator each stopped what mattered more
 - [4005](4005-a-retry-and-a-leave-that-never-ended.md) A retry got 504 for ever after a lost log, and a leave ended as too old
 - [4006](4006-two-defaults-that-trusted-strangers.md) A new world must say who votes, and a file from before the founding needs more than one contact
+- [4100](4100-a-pages-moves-in-indexeddb.md) A page's key and moves are in IndexedDB alone. It closes 2022, 3080 and 3085
+- [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
+- [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
+- [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation

@@ -43,6 +43,8 @@ pub(crate) enum Request {
         #[serde(default)]
         is_key_new: bool,
         topic: Option<Topic>,
+        /// For a retry, a position from before the key's first use.
+        after: Option<u64>,
     },
     LookUp {
         key: String,
@@ -54,6 +56,8 @@ pub(crate) enum Request {
         after: Place,
         history: Option<HistoryId>,
         checksum: Option<u32>,
+        #[serde(default)]
+        allow_gaps: bool,
     },
     Forget {
         stream: u64,

@@ -134,6 +134,7 @@ async fn until_module(node: &Node) -> Result<(), Stopped> {
     let mut after = node.place();
     loop {
         let mut stream = node.subscribe(after);
+        stream.allow_gaps();
         let through = loop {
             match stream.next().await {
                 Ok(Delivery::Event(it))

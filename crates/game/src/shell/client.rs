@@ -10,7 +10,7 @@ use super::report::update;
 use super::{Request, checked_move, keep_books, opening, parse};
 use crate::client::{Memory, Visitor};
 use crate::engine::{Engine, Manner};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Record};
 use crate::player::Player;
 use crate::screen::Screen;
 use crate::{GameError, Load, MoveId, News, lock};
@@ -69,7 +69,7 @@ impl ClientSession {
     }
 
     /// The records to store, each with its move's ID, and whether the outbox has changed in any other way.
-    pub fn take_records(&mut self) -> (Vec<(Option<MoveId>, Vec<u8>)>, bool) {
+    pub fn take_records(&mut self) -> (Vec<Record>, bool) {
         let mut outbox = lock(&self.screen.desk.player.outbox);
         (outbox.take_records(), outbox.take_changed())
     }
@@ -115,6 +115,8 @@ impl ClientSession {
             Request::Update => {
                 screen.acknowledge();
                 client.heed_time();
+                // The engine goes to a snapshot by itself.
+                client.allow_gaps();
                 let mut steps = 0..STEPS;
                 let has_more = engine
                     .work(&mut Visitor { client, now, memory, is_drained: false }, || {
