@@ -186,7 +186,10 @@ impl Replica {
     pub fn event(&mut self, stage: &mut Stage, event: &Event) -> Result<(), Halt> {
         let (id, content) = (event.id.broadcaster, unwrap(&event.payload));
         match &content {
-            Some((_, Body::Ban(ban))) => return Ok(self.ban(stage, id, ban)),
+            Some((_, Body::Ban(ban))) => {
+                self.ban(stage, id, ban);
+                return Ok(());
+            }
             Some((None, Body::Activation(..))) => return Ok(()),
             _ if self.record.has_void_account(id) => self.rename(stage, id, None)?,
             _ => {}
@@ -215,7 +218,8 @@ impl Replica {
                     }
                 };
                 if let (None, Some(turn)) = (&ran, turn) {
-                    return Ok(stage.notes.push(Note::Deferred(id, turn.number)));
+                    stage.notes.push(Note::Deferred(id, turn.number));
+                    return Ok(());
                 }
                 self.conclude_move(stage, event, json, ran)
             }

@@ -29,11 +29,13 @@ pub(super) struct Due {
     pub corrects: Option<Position>,
 }
 
+/// An error has the snapshot's name, unless that is too large to have one.
+type Stored = Result<(), (SnapshotError, Option<Offer>)>;
+
 #[derive(Default)]
 pub(super) struct Saver {
     queue: VecDeque<Due>,
-    /// It gives the name of one that was not stored, unless that is too large to have one.
-    pub storing: Option<BoxFuture<'static, Result<(), (SnapshotError, Option<Offer>)>>>,
+    pub storing: Option<BoxFuture<'static, Stored>>,
     /// The last few that the disk did not take, which the peer cannot compare with the world's.
     pub unsaved: VecDeque<Offer>,
 }
@@ -53,10 +55,7 @@ fn apart<T: Send + 'static>(
     async { spawned.and(answer.await.map_err(std::io::Error::other)) }
 }
 
-async fn store(
-    node: Node,
-    Due { place, game, corrects, .. }: Due,
-) -> Result<(), (SnapshotError, Option<Offer>)> {
+async fn store(node: Node, Due { place, game, corrects, .. }: Due) -> Stored {
     let bytes = apart(move || game.encode()).await.map_err(|it| (it.into(), None))?;
     let stored = match corrects {
         Some(agreed) => node.correct_snapshot(agreed, place, bytes.clone()),
