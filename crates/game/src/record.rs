@@ -158,6 +158,7 @@ impl Record {
     }
 
     /// The number of a player's last move, or zero.
+    #[cfg(feature = "member")]
     pub fn last_move(&self, player: PeerId) -> u64 {
         self.player(player).map_or(0, |it| it.turns.last())
     }

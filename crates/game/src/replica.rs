@@ -65,6 +65,7 @@ pub(crate) enum Note {
     /// This player's move with this number was short of steps, and has had no turn.
     Deferred(PeerId, u64),
     /// What came of the activation with this serial number.
+    #[cfg_attr(not(feature = "member"), expect(dead_code, reason = "only a member activates"))]
     Activated(u64, Outcome),
 }
 

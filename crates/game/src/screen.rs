@@ -217,6 +217,7 @@ impl Screen {
     }
 
     /// The next news. An error waits until the news before it has been taken.
+    #[cfg(feature = "member")]
     pub fn next(&mut self) -> Result<Option<Notice>, GameError> {
         loop {
             if let Some(notice) = self.next_in_batch() {
