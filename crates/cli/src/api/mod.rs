@@ -54,7 +54,7 @@ pub(crate) struct Api {
     memory: Memory,
     fanout: Fanout,
     followers: game::Followers,
-    game: Runner,
+    pub game: Runner,
     pub monitor: Monitor,
 }
 

@@ -88,7 +88,7 @@ impl Api {
             snapshots: self.node.snapshots().into_iter().map(Into::into).collect(),
             sealed_snapshot: status.sealed_snapshot.map(Into::into),
             desync: status.desync.map(Into::into),
-            game: self.game.report(),
+            game: self.game.report().map(|it| it.0),
             totals: totals.collect(),
             uptime_s: self.monitor.started.elapsed().as_secs(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -101,7 +101,8 @@ impl Api {
 }
 
 pub(super) async fn status(State(api): Shared) -> Json<Report> {
-    Json(api.report())
+    let game = api.game.report_with_hash().await;
+    Json(Report { game, ..api.report() })
 }
 
 pub(super) async fn stages(State(api): Shared) -> Json<Stages> {

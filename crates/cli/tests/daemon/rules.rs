@@ -37,11 +37,11 @@ impl World {
     }
 
     /// Its file `world` names the market.
-    fn with_market() -> Self {
+    fn with_market(flags: &str) -> Self {
         let world = Self::new();
         ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
         world.build("market", MARKET);
-        world.succeeds("world new --friends --out world --round-ms 50 --game market.wasm");
+        world.succeeds(&format!("world new {flags} --out world --round-ms 50 --game market.wasm"));
         world
     }
 }
@@ -66,7 +66,7 @@ impl Peer {
     }
 
     fn play(&self, action: Value) -> Value {
-        self.play_as(&getrandom::u64().unwrap().to_string(), action)
+        self.play_as(&fastrand::u64(..).to_string(), action)
     }
 
     fn state(&self, query: &str) -> Answer {
@@ -122,10 +122,8 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
     guest.reaches(&host);
     assert_eq!(guest.state("path=turns").ok()["value"], 0);
     let page = guest.state("path=/land&after=7&limit=2").ok();
-    assert!(
-        page["value"].as_object().unwrap().keys().eq(["10", "9"])
-            || page["value"].as_object().unwrap().keys().eq(["9", "10"])
-    );
+    let own = json!({"owner": host.contact[..64]});
+    assert_eq!(page["value"], json!({"9": own, "10": own}));
 
     guest.state("path=land/8").is_error(404, "not_found", "land/8");
     guest.state("path=turns&limit=1").is_error(400, "bad_request", "table");
@@ -159,18 +157,17 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
 
 #[test]
 fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
-    let world = World::with_market();
-    let (mut peer, mut rng) = (world.found("a").playing(), 0x9e37_79b9_u32);
+    let world = World::with_market("--friends");
+    let (mut peer, mut rng) = (world.found("a").playing(), fastrand::Rng::with_seed(1));
     let (mut cursor, mut positions, mut turns) = ("0".to_owned(), Vec::new(), Vec::new());
     for run in 0..4 {
         peer.publish_all(&vec![br#"["count"]"#.to_vec(); 300]);
         let (key, action) = (format!("claim {run}"), json!(["claim", run % 2]));
         turns.push((key.clone(), action.clone(), peer.play_as(&key, action)));
         // The reader stops short of the end, and often of the last snapshot.
-        rng = rng.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
         let news =
             peer.news(&format!("after={cursor}")).inspect(|it| assert_ne!(it["type"], "gap"));
-        for line in news.filter(|it| it["type"] == "move").take((rng >> 24) as usize) {
+        for line in news.filter(|it| it["type"] == "move").take(rng.usize(200..300)) {
             positions.push(line["position"].as_u64().unwrap());
             cursor = line["cursor"].as_str().unwrap().into();
         }
@@ -203,7 +200,7 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
 
 #[test]
 fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
-    let world = World::with_market();
+    let world = World::with_market("--friends");
     let a = world.found("a").playing();
     let b = world.join("b", &a).playing();
     b.play(json!(["claim", 1]));
@@ -231,8 +228,46 @@ fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
 }
 
 #[test]
+fn a_stored_game_goes_on_from_its_newest_snapshot() {
+    let (world, stored) =
+        (World::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../game/tests/stored"));
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-R")
+            .arg(format!("{stored}/node/."))
+            .arg(world.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    world.succeeds(&format!("game build {stored}/market.js --out market.wasm"));
+    let peer = world.start("peer", "--trust-folder").live();
+    let place = peer.events(0).next().unwrap()["place"].take();
+    peer.call(&format!("PUT /v1/snapshots/{}", place.as_str().unwrap()), &[], b"an older one").ok();
+    world.succeeds("game activate market.wasm --data peer");
+    let peer = peer.playing();
+    assert_eq!(peer.state("path=land/1").ok()["value"], "Ann");
+    let turn = peer.play(json!(["claim", 3]));
+    drop(peer);
+    let state = world.start("peer", "").playing().state("path=land/3").ok();
+    assert!(state["value"] == "Ann" && state["position"].as_u64() >= turn["position"].as_u64());
+}
+
+#[test]
+fn a_move_counts_for_the_account_in_the_daemons_certificate() {
+    let world = World::with_market("--certified");
+    let key = world.succeeds("id --data a");
+    let certificate =
+        world.succeeds(&format!("world certify --world world --account Ann --player {key}"));
+    fs::write(world.path("a/certificate"), certificate).unwrap();
+    let peer = world.start("a", "--found");
+    assert_eq!(peer.play(json!(["claim", 1]))["ok"], true);
+    assert_eq!(peer.state("path=land/1/owner").ok()["value"], "Ann");
+}
+
+#[test]
 fn a_commitment_is_revealed_to_the_rules() {
-    let world = World::with_market();
+    let world = World::with_market("--friends");
     let peer = world.found("a").playing();
     let commit =
         || peer.call("POST /v1/commitments", &[], br#"{"name": "lot", "value": {"coins": 70}}"#);

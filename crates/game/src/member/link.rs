@@ -104,26 +104,36 @@ async fn search(node: Node, start: Start, has_played: bool) -> Result<Option<Sna
 }
 
 /// A daemon cannot know what its callers have heard, so it begins a few snapshots back if that takes little time.
-fn retold_start(node: &Node) -> Start {
+async fn search_further_back(node: Node) -> Result<Option<Snapshot>, Stopped> {
     let (held, reach) = (node.snapshots(), node.place().position - MOST_RETOLD);
     let has_beginning = node.world().module().is_some()
         && node.stats().log.retained_after == Position(0)
         && held.len() < 3;
     let mut starts =
         has_beginning.then_some(Position(0)).into_iter().chain(held.iter().map(|it| it.position));
-    starts.find(|it| *it >= reach).map_or(Start::Newest, |it| Start::Before(it + 1))
+    if let Some(start) = starts.find(|it| *it >= reach) {
+        // What native rules have settled must never be played again.
+        let found = node.own_snapshot(start + 1, false).await?;
+        if found.as_ref().map_or(has_beginning, |it| Game::has_made(&it.bytes)) {
+            return Ok(found);
+        }
+    }
+    search(node, Start::Newest, true).await
 }
 
 impl Member {
     pub fn new(shared: Arc<Shared>, has_played: bool, is_daemon: bool) -> Self {
         let node = shared.node();
-        let start = if is_daemon && has_played { retold_start(&node) } else { Start::Newest };
+        let origin = match is_daemon && has_played {
+            true => search_further_back(node.clone()).boxed(),
+            false => search(node.clone(), Start::Newest, has_played).boxed(),
+        };
         Self {
             waker: shared.work.clone().into(),
             started: Instant::now(),
             repairs: !is_daemon,
             has_played,
-            source: Source::Searching(search(node.clone(), start, has_played).boxed()),
+            source: Source::Searching(origin),
             states: states_of(&node),
             goal: Ok(Position(u64::MAX)),
             trouble: None,

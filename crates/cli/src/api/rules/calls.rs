@@ -127,9 +127,10 @@ pub(in crate::api) async fn play(
     })?;
     let accepted = api.publish(&caller, Post { topic, payload: json }, key, is_key_new)?.await?;
     let position = Position(accepted.position);
+    let event = accepted.id.parse().expect("an event's ID can be read back");
     let outcome = api.consult(|board| {
         let passed = || (board.passed >= position).then_some(Outcome::Forgotten);
-        board.feed.outcome(position).cloned().or_else(passed)
+        board.feed.outcome(position, event).cloned().or_else(passed)
     });
     let outcome = outcome.await.map_err(|refusal| {
         let why = refusal.problem.message;

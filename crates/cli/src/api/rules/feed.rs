@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use murmuration::{Bytes, Position};
+use murmuration::{Bytes, EventId, Position};
 use murmuration_game::{Cursor, Outcome};
 
 /// About 20 s of the reference workload.
@@ -26,7 +26,7 @@ pub(super) struct Feed {
     bytes: usize,
     /// It has all of the world's news after this.
     start: Cursor,
-    outcomes: BTreeMap<Position, Outcome>,
+    outcomes: BTreeMap<Position, (EventId, Outcome)>,
 }
 
 struct Line {
@@ -78,15 +78,16 @@ impl Feed {
         }
     }
 
-    pub fn settle(&mut self, position: Position, outcome: Outcome) {
-        self.outcomes.insert(position, outcome);
+    pub fn settle(&mut self, position: Position, event: EventId, outcome: Outcome) {
+        self.outcomes.insert(position, (event, outcome));
         if self.outcomes.len() > MOST_OUTCOMES {
             self.outcomes.pop_first();
         }
     }
 
-    pub fn outcome(&self, position: Position) -> Option<&Outcome> {
-        self.outcomes.get(&position)
+    /// After a recovery, another event may have had that position.
+    pub fn outcome(&self, position: Position, event: EventId) -> Option<&Outcome> {
+        self.outcomes.get(&position).filter(|it| it.0 == event).map(|it| &it.1)
     }
 
     /// A stream's next lines, up to about `room` bytes.
@@ -124,4 +125,49 @@ impl Feed {
         }
         self.lines.partition_point(|it| it.cursor < reading.cursor)
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_stream_gets_each_piece_of_news_once_or_else_a_gap() {
+    let cursor = |count: u64| match count {
+        0 => Cursor::default(),
+        _ => format!("{count}-{count}-00000001").parse().unwrap(),
+    };
+    let (mut gaps, mut pieces) = (0, 0);
+    for seed in 0..200 {
+        let (mut rng, mut feed, mut now) =
+            (fastrand::Rng::with_seed(seed), Feed::default(), Instant::now());
+        let (mut reading, mut told, mut had, mut may_skip) =
+            (Reading::after(cursor(0)), 0u64, 0, false);
+        for _ in 0..500 {
+            now += Duration::from_secs(rng.u64(..60));
+            match rng.u8(..100) {
+                0 => {
+                    told = (told + rng.u64(..20)).saturating_sub(10);
+                    feed.restart(cursor(told));
+                }
+                1..4 => reading = Reading::after(cursor(had)),
+                4..20 => feed.push(cursor(told), "changed\n".into(), now),
+                20..80 => {
+                    told += 1;
+                    feed.push(cursor(told), format!("{told}\n").into(), now);
+                }
+                _ => {
+                    let text =
+                        String::from_utf8(feed.read(&mut reading, rng.usize(1..200))).unwrap();
+                    for line in text.split_inclusive('\n') {
+                        if let Ok(count) = line.trim().parse() {
+                            assert!(count == had + 1 || (may_skip && count > had), "seed {seed}");
+                            (had, may_skip, pieces) = (count, false, pieces + 1);
+                        } else if line == LOST {
+                            assert!(cursor(had) < feed.start, "seed {seed}: nothing was lost");
+                            (may_skip, gaps) = (true, gaps + 1);
+                        }
+                    }
+                }
+            }
+        }
+    }
+    assert!(gaps > 100 && pieces > 10_000, "{gaps} {pieces}");
 }

@@ -8,6 +8,7 @@ use murmuration_game::{
     Activation, GameError, JsonSession, MoveId, News, Notice, Opening, Outcome, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::sleep;
 use tracing::{debug, error, info, warn};
 
 use super::feed::Feed;
@@ -15,6 +16,8 @@ use crate::GameReport;
 
 /// Requests get their turn after this many pieces of news.
 const MOST_AT_ONCE: usize = 512;
+/// Some events move the game on and make no news, such as one that shows an account.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Any player may be able to make a rule fail, so not each failure is logged.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -94,8 +97,20 @@ impl Runner {
         self.is_founded_with_module || is_unsure || board.view.module().is_some()
     }
 
+    /// Waits until the session has freed its outbox, which it does once its peer has stopped.
+    pub async fn closed(&self) {
+        _ = self.board.clone().wait_for(|_| false).await;
+    }
+
+    /// The same as [`report`](Self::report), with the hash. The first of a large state takes long.
+    pub async fn report_with_hash(&self) -> Option<GameReport> {
+        let (report, view) = self.report()?;
+        let hash = move || view.module().map(|_| hex::encode(view.hash()));
+        Some(GameReport { hash: tokio::task::spawn_blocking(hash).await.ok()?, ..report })
+    }
+
     /// There is none in a world with no module, or if the program that embeds the daemon has the session.
-    pub fn report(&self) -> Option<GameReport> {
+    pub fn report(&self) -> Option<(GameReport, View)> {
         let has_module = self.has_module();
         let board = self.board.borrow();
         let (state, reason) = match (&board.ended, &board.waiting) {
@@ -108,18 +123,19 @@ impl Runner {
         let (view, failures, last_failure) =
             (board.view.clone(), board.failures, board.last_failure.clone());
         drop(board);
-        Some(GameReport {
+        let report = GameReport {
             state,
             reason,
             module: view.module().map(|it| it.to_string()),
             version: view.manifest().map(|it| it.version),
             position: view.position().0,
-            hash: view.module().map(|_| hex::encode(view.hash())),
+            hash: None,
             entries: view.state().store().len() as u64,
             bytes: view.state().store().bytes(),
             failures,
             last_failure,
-        })
+        };
+        Some((report, view))
     }
 }
 
@@ -151,12 +167,14 @@ struct Desk<'a> {
 impl Desk<'_> {
     async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> Result<(), GameError> {
         loop {
+            let has_state = self.session.view().module().is_some();
             tokio::select! {
                 order = orders.recv() => match order {
                     Some(order) => self.obey(order),
                     None => return Ok(()),
                 },
-                news = self.session.next() => self.take(news?)?,
+                news = self.session.next() => self.take(Some(news?))?,
+                () = sleep(LOOK_EVERY), if has_state => self.take(None)?,
             }
         }
     }
@@ -172,8 +190,10 @@ impl Desk<'_> {
     }
 
     /// Posts this news and all that is ready with it at once, so that the state is never ahead of the feed.
-    fn take(&mut self, first: News) -> Result<(), GameError> {
-        let (mut batch, mut next) = (Vec::new(), Ok(Some(first)));
+    fn take(&mut self, first: Option<News>) -> Result<(), GameError> {
+        let mut next =
+            first.map_or_else(|| self.session.next_timeout(Duration::ZERO), |it| Ok(Some(it)));
+        let mut batch = Vec::new();
         while let Ok(Some(news)) = next {
             self.screen.iter().for_each(|show| show(&news, self.session.view()));
             self.log(&news);
@@ -209,7 +229,7 @@ impl Desk<'_> {
                         continue;
                     }
                     News::Move { position, event, outcome, .. } if event.broadcaster == me => {
-                        board.feed.settle(position, outcome)
+                        board.feed.settle(position, event, outcome)
                     }
                     News::Waiting(cause, words) => board.waiting = Some((cause, words)),
                     News::Ready => board.waiting = None,
