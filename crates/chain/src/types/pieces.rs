@@ -144,7 +144,7 @@ fn split_head(head: &[u8]) -> Option<(&[Hash], &[u8])> {
     let count = usize::from(u16::from_le_bytes(count));
     let (values, last) = rest.split_at_checked(count * size_of::<Hash>())?;
     let fits = count < MAX_BLOB_BYTES / PIECE_BYTES && last.len() <= PIECE_BYTES;
-    (fits && (count == 0 || !last.is_empty())).then(|| (values.as_chunks().0, last))
+    (fits && (count == 0 || !last.is_empty())).then_some((values.as_chunks().0, last))
 }
 
 fn is_piece(part: u16, bytes: &[u8], expected: &Hash) -> bool {

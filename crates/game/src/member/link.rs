@@ -166,6 +166,8 @@ impl Member {
 
     fn subscribe(&mut self, place: Bookmark) {
         let mut stream = self.node.subscribe(place);
+        // The engine goes to a snapshot by itself.
+        stream.allow_gaps();
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
         self.source = Source::Stream(stream.into());

@@ -46,6 +46,9 @@ enum Past {
 /// A commitment's event, and the world time by which it must be delivered, in milliseconds.
 pub(crate) type Commitment = (Bytes, u64);
 
+/// What a page has to store for a move with this ID, or for a commitment.
+pub(crate) type Record = (Option<MoveId>, Vec<u8>);
+
 /// Where an outbox is written as it changes.
 trait Shelf: Send + Sync {
     /// Adds to the end, without waiting for the disk. Returns false if the whole must be written instead.
@@ -76,7 +79,7 @@ pub(crate) struct Outbox {
     world: String,
     shelf: Option<Box<dyn Shelf>>,
     /// A [page] has these in place of a shelf: the records that it has yet to take.
-    records: Option<Vec<(Option<MoveId>, Vec<u8>)>>,
+    records: Option<Vec<Record>>,
     /// The moves whose records a page has yet to store.
     pub unstored: BTreeSet<MoveId>,
     /// No move after this one is sent from a shelf, since a power cut could still take it away.
