@@ -58,7 +58,6 @@ type Tables = Pair<Table<u64, u32>>;
 rules!(Tables, 1, |pair, ctx, seed: u64| ctx.tell(shuffle!(pair, seed)));
 
 #[test]
-#[expect(clippy::unit_arg, reason = "every call's result is shown")]
 fn any_calls_give_what_a_btree_map_gives() {
     let (mut host, mut model) = (Host::<Tables>::start(), Pair::<BTreeMap<u64, u32>>::default());
     for seed in 0..5000 {
