@@ -6,7 +6,8 @@ import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { build, daemonIn, endAll, newFolder, openBrowser } from "./harness.js";
+import { buildGame } from "../../node/dist/src/index.js";
+import { daemonIn, endAll, newFolder, openBrowser } from "./harness.js";
 
 const STORED = fileURLToPath(new URL("../../../crates/game/tests/stored", import.meta.url));
 
@@ -23,7 +24,7 @@ describe("a stored page", { concurrency: true, timeout: 400_000 }, () => {
       cpSync(join(STORED, name), folder, { recursive: true });
       writeFileSync(path("market.js"), readFileSync(join(STORED, "market.js"), "utf8").replace("[/* topics */]", JSON.stringify(topics)));
       const host = await daemonIn(path("peer"), "run", "--world", path("world"), "--trust-folder", "--gateway");
-      await host.run("game", "activate", build(path("market.js"), path("market.wasm")), "--owner-key", path("world.owner-key"));
+      await host.run("game", "activate", buildGame(path("market.js")), "--owner-key", path("world.owner-key"));
       const [link, page] = [await host.run("link"), await chromium.tab()];
       await page.evaluate((it) => void Object.assign(localStorage, it), JSON.parse(readFileSync(path("localStorage.json"), "utf8")));
       const visit = async ([link, topics, counted]) => {
