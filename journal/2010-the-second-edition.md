@@ -15,4 +15,4 @@ A stream does not say an event's ledger version, so the sender marks the event, 
 
 **Tests.** `a_snapshot_of_the_second_edition_is_pinned`, `a_snapshots_bytes_are_pinned` and `a_showdown_that_a_snapshot_of_the_first_edition_lacks_is_counted_again`.
 
-What is still open has an expected failure, `known_issue_a_cheater_begins_the_second_edition_before_the_world_has_moved`.
+Journal 4400 has since removed the editions, with these tests and that fault.

@@ -19,4 +19,6 @@ These cures for the first hole were reasoned through and not built:
 
 A certificate's signed bytes are the same whether or not it names an account. So for certificates that are already issued, the cheater's event is exactly that of an honest player, and no rule can tell them apart.
 
-**Tests.** `a_later_certificate_takes_a_keys_account_away_and_the_earlier_does_not_bring_it_back`, `a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate` and, for the first hole, `known_issue_a_key_that_is_let_in_again_shows_its_old_account_with_its_new_certificate`.
+**Tests.** `a_later_certificate_takes_a_keys_account_away_and_the_earlier_does_not_bring_it_back`, `a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate` and `a_key_that_is_let_in_again_cannot_show_its_old_account_with_its_new_certificate`.
+
+**The first hole was closed later,** once earlier releases could no longer play along. A proof's signed name now ends in its certificate's date, and counts only beside that certificate. An undated proof still names a key's first account, or renews the same one. So the hole is left only for a key with such a proof that had never shown it before its ban.

@@ -158,7 +158,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1641](1641-whole-program-optimisation.md) | Whole-program optimisation, measured within one swarm | Yes |
 | [1820](1820-our-own-curves.md) | Our own arithmetic for AVX-512, built and not used | Yes |
 | [1821](1821-many-small-cuts.md) | Small cuts to a peer's processor time, and what is left | Yes |
-| [1300](1300-the-game-layer.md) | The game layer | Yes |
+| [1300](1300-the-game-layer.md) | The game layer | **In part.** 4400 replaces its native hosts |
+| [4400](4400-one-engine-on-a-module.md) | One engine, on a module | Yes |
+| [4401](4401-allowances.md) | Allowances of steps | Yes |
+| [4402](4402-rescues-and-desyncs.md) | Activations, rescues and desyncs | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 | [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
 | [4500](4500-a-rust-state-as-entries.md) | A Rust game's state as entries of JSON | Yes |

@@ -130,3 +130,14 @@ fn timers_that_a_cheater_has_left_behind_hold_up_no_later_move_or_timer() {
     it.wait_until(6000);
     assert_eq!([it.read(&["done"]), it.read(&["rung"])], [10, 10]);
 }
+
+#[test]
+#[should_panic(expected = "the heavy move is held back")]
+fn known_issue_cheaters_with_many_keys_hold_back_a_heavy_move() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    (0..300).for_each(|key| it.apply(cheater(key), 0, r#"["work",0]"#.into()));
+    it.apply(PeerId([1; 32]), 0, turn(1, r#"["work",0]"#));
+    (0..300).for_each(|key| it.apply(cheater(key), 60_000, r#"["work",-1]"#.into()));
+    it.apply(PeerId([1; 32]), 60_000, turn(2, r#"["work",10000]"#));
+    assert!(it.deferred.is_empty(), "the heavy move is held back");
+}

@@ -1,0 +1,27 @@
+# Allowances of steps
+
+**The problem.** A rule that uses all its 50 million steps takes 7 to 70 ms, so 20 such moves a second can make every member fall behind. Keys may be free, so a limit for each account is not enough. And honest load must fit: the benchmark's move takes 86,000 steps in JavaScript and 39,000 in Rust, and one player may make all 2,000 of a second.
+
+All but the last two of these were reasoned through and not built.
+
+| Option | Why not |
+|---|---|
+| An equal share for each account | A cheater dilutes it with keys. Among 10,000 players it is also under one move a second |
+| Shares by seniority, falling as 1/rank | Nobody can dilute them, but the 10,000th player gets about 2,000 steps a second |
+| One pool, first come first served | Twelve bombs a second empty it for everyone |
+| Refuse a move that is over its allowance | An honest burst would get outcomes that depend on load |
+| Try a short timer again on a ration, with doubling delays | Built first. It scrambles the order of timers that fall due together. And each leftover bomb burns a ration at every try and never gets a whole offer, so they drain the pool for good |
+| **Rationed pools, credit, and putting off** | Chosen |
+
+**The design.** A pool that is under half full offers each rule a 256th of what it holds. With m rules in a round, each taking all that it is offered, the level falls by e^(−m/256) and then gains 50 million. For m = 200 the last rule is still offered 165,000 steps, of which the layer takes 20,000. So it takes a flood of events, and not of keys, to hold up a usual move.
+Heavier moves also have their account's credit, which a new key lacks. A move that runs out of a reduced offer has no turn, and its session sends it again with a smaller window. A timer is tried on a ration once, and then waits for a whole offer in a queue that takes players in turn.
+
+**The rates.** A step usually takes 0.1 to 0.3 ns, and up to 1.4 in a rule that is all copies and calls of the host. So 700 million a second is a fifth of a core, and at worst one. A module that is written to miss the cache at each load takes 13 ns a step, but only the owner can write that.
+
+**What is left.**
+
+- A cheater with hundreds of aged keys can keep both pools low, and so hold back moves and timers of over 140,000 steps. No rule can tell its keys from players'.
+- A member's `joined` and `left` cannot be put off without breaking their order with its moves. A forged activation or certificate costs a signature check.
+- A client sees one topic, so each topic has its own pools. An equal share among 1,024 would be six moves a second, so the shares stop at a 16th, and the bound grows with the topics past 16.
+
+**Tests.** `crates/game/src/tests/allowances.rs`, with `known_issue_cheaters_with_many_keys_hold_back_a_heavy_move`.
