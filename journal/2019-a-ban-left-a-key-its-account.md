@@ -21,4 +21,4 @@ A certificate's signed bytes are the same whether or not it names an account. So
 
 **Tests.** `a_later_certificate_takes_a_keys_account_away_and_the_earlier_does_not_bring_it_back`, `a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate` and `a_key_that_is_let_in_again_cannot_show_its_old_account_with_its_new_certificate`.
 
-**The first hole was closed later,** once earlier releases could no longer play along. A proof's signed name now ends in its certificate's date, and counts only beside that certificate. An undated proof still names a key's first account, or renews the same one. So the hole is left only for a key with such a proof that had never shown it before its ban.
+**The first hole was closed later,** once earlier releases could no longer play along. A proof's signed name now ends in its certificate's date, and counts only beside that certificate. An undated proof still names a key's first account, or renews the same one. So the hole is left only for a key with such a proof that had never shown it before its ban: `known_issue_a_key_that_never_showed_its_undated_proof_shows_it_after_a_ban`.

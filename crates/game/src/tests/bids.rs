@@ -131,9 +131,7 @@ fn a_bid_counts_for_the_account_that_its_key_had_when_it_committed() {
 fn a_banned_keys_bid_does_not_count_for_its_old_account() {
     let mut room = Room::new();
     room.visit(1, Some("ann"), None, Duration::ZERO);
-    let ban =
-        Body::Ban(Revocation::sign(&room.0.player.world, &OWNER, PeerId([1; 32]), Date(1)).into());
-    room.0.apply(PeerId([2; 32]), 0, wrap(Turn::ANY, &ban));
+    ban(&mut room.0, 1);
     room.visit(1, None, Some(5), Duration::ZERO);
     assert_eq!(room.close("lot")["withheld"], json!([key(1)]));
 }
@@ -176,4 +174,36 @@ fn the_records_bytes_are_pinned() {
     assert!(room.0.snapshot().starts_with(b"murmuration rules 1\n\x04\0\0"));
     let record = room.0.record().0.encode();
     assert_eq!((record.len(), crc32fast::hash(&record)), (807, 169_574_357));
+}
+
+/// A key shows a proof that an earlier release made, beside a certificate of this date. Returns whether it has that account.
+fn shows_undated_proof(game: &mut Device, date: u64) -> bool {
+    let (world, player) = (game.player.world.clone(), PeerId([1; 32]));
+    let signature = OWNER.sign(&crate::record::pack(&("account", world.id(), player, "ann")));
+    let proof: AccountProof =
+        postcard::from_bytes(&crate::record::pack(&("ann", signature))).unwrap();
+    let certificate = Certificate::sign(&world, &OWNER, player, Date(date), STEP);
+    game.apply(player, 0, wrap(Turn::ANY, &Body::Account(proof.into(), Some(certificate.into()))));
+    game.record().account(player) == "ann"
+}
+
+fn ban(game: &mut Device, date: u64) {
+    let ban = Revocation::sign(&game.player.world, &OWNER, PeerId([1; 32]), Date(date));
+    game.apply(PeerId([2; 32]), 0, wrap(Turn::ANY, &Body::Ban(ban.into())));
+}
+
+#[test]
+fn an_undated_proof_names_an_account_and_does_not_bring_it_back_after_a_ban() {
+    let mut game = Room::new().0;
+    assert!(shows_undated_proof(&mut game, 1));
+    ban(&mut game, 2);
+    assert!(!shows_undated_proof(&mut game, 3));
+}
+
+#[test]
+#[should_panic(expected = "it has its old account")]
+fn known_issue_a_key_that_never_showed_its_undated_proof_shows_it_after_a_ban() {
+    let mut game = Room::new().0;
+    ban(&mut game, 2);
+    assert!(!shows_undated_proof(&mut game, 3), "it has its old account");
 }
