@@ -30,14 +30,14 @@ const STATEMENTS = [
   "this.list.push(#), this.list.length > 9 && this.list.shift();", "ctx.tell(# ?? 0);", "Array.prototype.added = #;", "shared[#] = #;",
   "try { this.last = #; } catch (error) { this.last = String(error); }", "if (# > #) throw new Illegal(String(#));",
   "for (let i = 0; i < a; i++) this.total += i % 3;", "this.total = new Uint8Array(b).length;", "ctx.after(50, 'later', # ?? 0);",
-  "if (a === 13) this.land = {};", "if (b === 13) this.total = Math.random();",
+  "if (a === 13) this.land = {};", "if (b === 13) this.total = Math.random();", "this.total = down(a) + down(b);",
 ];
 const SMALL = [0, 1, 2, 3, 7, 13, -1, 0.5, 40, "7", "north", "", true, null, [1], { x: 1 }];
 const HOSTILE = [400, 5000, 1e6, 2e9, 1e308, -1e308, 5e-324, 2 ** 53, "__proto__", "constructor", "\ud800", "é\0", "a".repeat(40), "[".repeat(900), "x".repeat(2000)];
 
 function generate({ below, pick }) {
   const fill = (text, room) => text.replaceAll("#", () => (room > 0 && below(3) > 0 ? `(${fill(pick(EXPRESSIONS), room - 1)})` : pick(VALUES)));
-  const body = () => Array.from({ length: 1 + below(3) }, () => fill(pick(STATEMENTS), below(3))).join(" ");
+  const body = (first = pick(STATEMENTS)) => [first, ...Array.from({ length: below(3) }, () => pick(STATEMENTS))].map((it) => fill(it, below(3))).join(" ");
   const names = Array.from({ length: RULES }, (_, it) => `rule${it}`);
   return `import { Game, Illegal } from "murmuration-peer";
     const shared = { count: 0 };
@@ -47,7 +47,7 @@ function generate({ below, pick }) {
       static moves = { ${names.map((it) => `${it}: ["any", "any"]`)} };
       land = {}; list = []; total = 0; last = null;
       later(ctx, a, b = 3) { this.list.push(a); ${body().replaceAll("ctx.after", "Array.of")} }
-      ${names.map((it) => `${it}(ctx, a, b) { ${body()} }`).join("\n")}
+      ${names.map((it, index) => `${it}(ctx, a, b) { ${body(STATEMENTS[index])} }`).join("\n")}
     }`;
 }
 
@@ -69,7 +69,7 @@ describe("generated rules", { concurrency: true, timeout: 600_000 }, () => {
     mkdirSync(folder);
     writeFileSync(join(folder, "rules.js"), generate(random));
     const host = await daemon("host", "--game", build(join(folder, "rules.js"), join(folder, "rules.wasm")));
-    const rejoin = () => daemonIn(join(folder, "guest"), "join", host.printed.ticket, "--follow-only");
+    const rejoin = () => daemonIn(join(folder, "guest"), "join", host.printed.ticket, "--follow-only", "--gateway");
     const pages = [await chromium.tab(), await chromium.tab()];
     await openGame(pages[0], host.printed.link);
 
@@ -78,7 +78,7 @@ describe("generated rules", { concurrency: true, timeout: 600_000 }, () => {
     const damaged = () => Buffer.from(move()).map((it) => (random.below(9) > 0 ? it : random.below(256)));
     let guest = await rejoin();
     for (let burst = 0; burst < BURSTS; burst++) {
-      const fromPage = pages[0].evaluate((moves) => Promise.all(moves.map((it) => game.playJson(JSON.parse(it)).catch(String))), Array.from({ length: 20 }, move));
+      const fromPage = pages[0].evaluate((moves) => Promise.allSettled(moves.map(async (it) => game.playJson(JSON.parse(it)))), Array.from({ length: 20 }, move));
       const events = Array.from({ length: MOVES_EACH }, () => (random.below(10) > 0 ? move() : damaged()));
       await Promise.all([fromPage, ...events.map((body) => ask(host, "events", { method: "POST", body }))]);
       guest.child.kill("SIGKILL");

@@ -58,7 +58,10 @@ export function start(...words) {
   const exit = once(child, "exit");
   endings.push(() => (child.kill(words[0] === "demo" ? "SIGTERM" : "SIGKILL"), exit));
   const failure = exit.then(() => Promise.reject(new Error(`murmuration ${words[0]} has ended`)));
-  return Promise.race([once(createInterface(child.stdout), "line"), failure]).then(([line]) => ({ child, line }));
+  // `run` prints nothing.
+  const hasStarted = () => existsSync(join(words[words.indexOf("--data") + 1], "addresses.json"));
+  const started = words[0] === "run" ? until(hasStarted).then(() => ["null"]) : once(createInterface(child.stdout), "line");
+  return Promise.race([started, failure]).then(([line]) => ({ child, line }));
 }
 
 export const daemon = (...words) => daemonIn(newFolder(), ...words);

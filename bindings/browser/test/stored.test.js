@@ -23,8 +23,8 @@ describe("a stored page", { concurrency: true, timeout: 400_000 }, () => {
       cpSync(join(STORED, name), folder, { recursive: true });
       writeFileSync(path("market.js"), readFileSync(join(STORED, "market.js"), "utf8").replace("[/* topics */]", JSON.stringify(topics)));
       const host = await daemonIn(path("peer"), "run", "--world", path("world"), "--trust-folder", "--gateway");
-      await host.run("game", "activate", build(path("market.js"), path("market.wasm")), "--owner-key", path("world.owner-key"));
-      const [link, page] = [await host.run("link"), await chromium.tab()];
+      await host.run("game", "activate", build(path("market.js"), path("market.wasm")));
+      const [link, page] = [await host.run("status", "--link"), await chromium.tab()];
       await page.evaluate((it) => void Object.assign(localStorage, it), JSON.parse(readFileSync(path("localStorage.json"), "utf8")));
       const visit = async ([link, topics, counted]) => {
         const game = new m.Session(await m.Client.join(link, { timeoutMs: 60_000, ...(topics.length > 0 && { topics: [topics[1]] }) }));
