@@ -1,4 +1,4 @@
-//! A multiplayer game from its rules alone. `docs/rules.md` is the reference.
+//! A multiplayer game from its rules alone. `docs/game-layer.md` is the reference.
 //!
 //! A world names a module of rules, and a session does the rest: it applies every player's moves in the world's
 //! order, runs timers, takes and fetches snapshots, and gets across gaps and recoveries. Its own player's moves
@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `game`, `replica`, `record`, `turns`, `bids`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
+//! | `game`, `replica`, `record`, `turns`, `timers`, `bids`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
 //! | `library`, `inherit` | Calling a module's rules, and reading what native rules stored |
 //! | `engine` | Keeping a game in step with a member or a client, without I/O |
 //! | `player`, `outbox` | The player's moves, on the disk and on their way |
@@ -42,6 +42,7 @@ mod script;
 pub mod shell;
 #[cfg(all(test, feature = "member"))]
 mod tests;
+mod timers;
 mod turns;
 #[cfg(feature = "member")]
 mod typed;

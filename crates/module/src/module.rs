@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::instrument::instrument;
 use crate::instrument::layout::{CEILING_BYTES, Entry, WASM_PAGE, Why};
+use crate::instrument::{glance_at, instrument};
 use crate::limits::{IMAGE_BYTES, MAX_KEY_BYTES, price};
 use crate::state::is_field_name;
 use crate::{
@@ -32,6 +32,11 @@ impl Prepared {
             source: it.source.into(),
             names: it.names,
         })
+    }
+
+    /// Refuses at once a file that is too large, or no WebAssembly at all.
+    pub fn glance_at(file: &[u8]) -> Result<(), LoadError> {
+        glance_at(file).map_err(|it| LoadError::Invalid(it.0))
     }
 
     /// The WebAssembly for an engine to compile. Modules that differ only in their source have the same.

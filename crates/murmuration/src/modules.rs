@@ -128,14 +128,16 @@ pub(crate) fn open_store(
         }
         store.keep(&module)?;
     }
-    if let Some(hash) = options.world.world.module().filter(|_| founds)
+    if let Some(hash) = options.world.world.module().filter(|_| options.found)
         && store.read(hash)?.is_none()
     {
         let beside = path.unwrap_or_default().with_added_extension("wasm");
         let module = if_present(read_bounded(&beside)).map_err(FileError::at(&beside))?;
-        store.keep(
-            &module.filter(|it| blake3::hash(it) == hash).ok_or(ModuleError::NeededToFound)?,
-        )?;
+        match module.filter(|it| blake3::hash(it) == hash) {
+            Some(module) => _ = store.keep(&module)?,
+            None if founds => return Err(ModuleError::NeededToFound.into()),
+            None => {}
+        }
     }
     Ok(store)
 }

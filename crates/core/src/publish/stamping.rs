@@ -86,7 +86,11 @@ impl Publishing {
     }
 
     pub fn restore_keys(&mut self, checkpoint: &Checkpoint) {
-        self.publisher.keys.restore(&checkpoint.keys, checkpoint.sequences());
+        let keys = &mut self.publisher.keys;
+        keys.restore(&checkpoint.keys, checkpoint.sequences());
+        // No key outlasts a migration, and an earlier release did not note that.
+        let inherited = checkpoint.ledger.inherited().unwrap_or_default();
+        keys.saved.complete_after = keys.saved.complete_after.max(inherited);
     }
 
     /// The peer skips from a position to this ledger, which has the keys that are still honoured.
@@ -391,7 +395,8 @@ impl Publishing {
             let allowance = if has_room { allowance } else { 0 };
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
-            for parcel in self.publisher.stamp(ledger, (slot, allowance, for_repeats), stamp) {
+            let room = (slot, allowance, for_repeats);
+            for parcel in self.publisher.stamp((net.now, ledger), room, stamp) {
                 open.pool.insert(net, parcel.clone(), None);
                 self.admission.stamped.add(round, parcel.bytes.len());
                 spread.publish(ledger, parcel);

@@ -165,7 +165,8 @@ impl JsonSession {
         if owner.identity().id() != self.shared.desk.player.world.owner {
             return Err(GameError::bad_request("that is not the key of this world's owner"));
         }
-        Prepared::new(&module).map_err(GameError::bad_request)?;
+        // The rest takes longer than a frame, so the rules' thread does it.
+        Prepared::glance_at(&module).map_err(GameError::bad_request)?;
         self.shared.open_outbox()?;
         let id = lock(&self.shared.desk.player.outbox).spare_id();
         let date_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
