@@ -14,6 +14,7 @@ use crate::activation::Terms;
 use crate::library::Halt;
 use crate::record::{Record, pack};
 use crate::replica::{Head, Replica, Stage};
+use crate::timers::TimerId;
 use crate::{inherit, millis};
 
 const PREFIX: &[u8] = b"murmuration rules 1\n";
@@ -35,8 +36,9 @@ pub(crate) struct Game {
     pub clock: Clock,
     /// The time of the last position or timer.
     pub time_ms: u64,
-    /// No timer is earlier.
-    quiet_until_ms: u64,
+    /// Each replica's next timer, and those in order with the replicas' places.
+    next_timers: Vec<Option<TimerId>>,
+    timers: BTreeSet<(TimerId, usize)>,
     last_snapshot: LastSnapshot,
 }
 
@@ -104,9 +106,11 @@ impl Stage<'_> {
 
 impl Game {
     fn new(replicas: Vec<Arc<Replica>>, clock: Clock) -> Self {
-        let last_snapshot = LastSnapshot::default();
+        let (last_snapshot, timers) = Default::default();
+        let next_timers = vec![None; replicas.len()];
         let mut game =
-            Self { replicas, clock, time_ms: clock.time_ms, quiet_until_ms: 0, last_snapshot };
+            Self { replicas, clock, time_ms: clock.time_ms, next_timers, timers, last_snapshot };
+        (0..game.replicas.len()).for_each(|it| game.note_timers(it));
         game.note_snapshot();
         game
     }
@@ -170,14 +174,15 @@ impl Game {
     /// Has every topic take an activation now.
     pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
         _ = stage.library.judge(terms.module())?;
-        self.quiet_until_ms = 0;
         let time_ms = self.clock.time_ms;
-        self.replicas.iter_mut().try_for_each(|replica| {
-            stage.on(replica, |it, stage| {
+        for place in 0..self.replicas.len() {
+            stage.on(&mut self.replicas[place], |it, stage| {
                 it.head.time_ms = time_ms;
                 it.activate(stage, terms)
-            })
-        })
+            })?;
+            self.note_timers(place);
+        }
+        Ok(())
     }
 
     /// Notes an activation whose event is at a later position, whatever has come of it.
@@ -201,20 +206,22 @@ impl Game {
 
     /// Fires the next timer, if that comes before whatever happens at `time_ms`.
     pub fn fire(&mut self, stage: &mut Stage, time_ms: u64) -> Result<bool, Halt> {
-        if time_ms < self.quiet_until_ms {
+        let Some(&(id, place)) = self.timers.first().filter(|it| it.0.0 <= time_ms) else {
             return Ok(false);
-        }
-        let timers = self
-            .replicas
-            .iter()
-            .zip(0..)
-            .filter_map(|(it, place)| Some((it.record.next_timer()?, place)));
-        let next = timers.min();
-        self.quiet_until_ms = next.map_or(u64::MAX, |it| it.0.0);
-        let Some((id, place)) = next.filter(|it| it.0.0 <= time_ms) else { return Ok(false) };
+        };
         stage.library.get(self.replicas[place].module())?;
         self.time_ms = self.time_ms.max(id.0);
-        stage.on(&mut self.replicas[place], |it, stage| it.fire(stage, id)).map(|()| true)
+        stage.on(&mut self.replicas[place], |it, stage| it.fire(stage, id))?;
+        self.note_timers(place);
+        Ok(true)
+    }
+
+    /// Call this when a replica's timers may have changed.
+    fn note_timers(&mut self, place: usize) {
+        let next = self.replicas[place].record.next_timer();
+        let last = std::mem::replace(&mut self.next_timers[place], next);
+        last.into_iter().for_each(|it| _ = self.timers.remove(&(it, place)));
+        self.timers.extend(next.zip(Some(place)));
     }
 
     /// Fires one timer, or else applies the item.
@@ -253,8 +260,7 @@ impl Game {
                 }
             })?;
             if replica.head.timers_set != timers_set {
-                let next = replica.record.next_timer().map_or(u64::MAX, |it| it.0);
-                self.quiet_until_ms = self.quiet_until_ms.min(next);
+                self.note_timers(place);
             }
             is_patched = terms.is_some_and(|terms| {
                 self.replicas.iter().all(|it| it.head.activation == terms.serial)

@@ -206,7 +206,10 @@ impl Engine {
 
     /// Tells the screen of the game that has been loaded, once its module is here.
     pub(super) fn open(&mut self, link: &mut dyn Link) -> Result<bool, Trouble> {
-        let Held::Game(game) = &self.held else { unreachable!("the caller has looked") };
+        let rescue = self.pending_rescue().filter(|it| it.base.position == self.place.position);
+        let Held::Game(game) = &mut self.held else { unreachable!("the caller has looked") };
+        // The snapshot's own module may be the one that nobody has.
+        rescue.map(|it| it.apply(game, stage!(self))).transpose()?;
         game.replicas.first().map(|it| it.module()).map(|it| self.choose_topic(it)).transpose()?;
         let Held::Game(game) = &self.held else { unreachable!("and that has not changed") };
         let Some(own) = game.replica(self.topic.as_ref()).filter(|it| it.topic == self.topic)

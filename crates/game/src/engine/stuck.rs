@@ -14,6 +14,8 @@ use super::reading::{Trouble, stage};
 use super::{Dispute, Engine, Held, Link, Mode, Start};
 use crate::activation::{Base, Terms};
 use crate::envelope::{Body, unwrap};
+use crate::game::Game;
+use crate::library::Halt;
 use crate::replica::Stage;
 use crate::{GameError, Wait};
 
@@ -51,6 +53,16 @@ pub(super) struct Rescue {
     pub position: Position,
     /// It could not make a game where there was none.
     pub has_failed: bool,
+}
+
+impl Rescue {
+    /// The game must be at the base.
+    pub fn apply(self, game: &mut Game, stage: &mut Stage) -> Result<(), Halt> {
+        game.clock.time_ms = self.base.time_ms;
+        game.activate(stage, self.terms)?;
+        game.note_rescue(self.terms.serial, self.position);
+        Ok(())
+    }
 }
 
 fn is_move(payload: &Bytes) -> bool {
@@ -91,8 +103,25 @@ impl Engine {
         });
     }
 
+    /// The position of a rescue whose base the game is too stuck to reach. Only the world's snapshot can then help.
+    fn unreachable_rescue(&self, cause: Cause) -> Option<Position> {
+        let is_ahead = |it: &&Rescue| !it.has_failed && self.place.position < it.base.position;
+        let rescue = self.rescues.last().filter(is_ahead)?;
+        let is_taken =
+            matches!(&self.held, Held::Game(game) if game.activation() >= rescue.terms.serial);
+        let is_hopeless =
+            !matches!(cause, Cause::Differs(_)) && cause != Cause::Lacks(rescue.terms.module());
+        (is_hopeless && !is_taken).then_some(rescue.position)
+    }
+
     /// Reads one item ahead, unless the module has come.
     pub(super) fn scan(&mut self, link: &mut dyn Link) -> Result<bool, GameError> {
+        if let Mode::Stuck(Stuck { cause, .. }) = self.mode
+            && let Some(position) = self.unreachable_rescue(cause)
+        {
+            self.fetch(link, position);
+            return Ok(true);
+        }
         let Mode::Stuck(stuck) = &mut self.mode else { unreachable!("the caller has looked") };
         if let Cause::Lacks(id) = stuck.cause {
             link.module(id)?.iter().for_each(|it| _ = self.library.add(it));
@@ -160,13 +189,11 @@ impl Engine {
         let rescue = self.pending_rescue();
         let Held::Game(game) = &mut self.held else { return Ok(false) };
         let next = self.item.as_ref();
-        if let Some(Rescue { terms, base, position, .. }) = rescue
+        if let Some(rescue @ Rescue { base, .. }) = rescue
             && game.has_reached((base.position, Some(base.time_ms)), next)
         {
             if !game.fire(stage!(self), base.time_ms)? {
-                game.clock.time_ms = base.time_ms;
-                game.activate(stage!(self), terms)?;
-                game.note_rescue(terms.serial, position);
+                rescue.apply(game, stage!(self))?;
             }
             self.take_notes()?;
             self.end_step();

@@ -213,3 +213,22 @@ fn a_game_whose_own_snapshot_was_wrong_computes_it_again_and_goes_on() {
         (1041.into(), town.sealed.last())
     );
 }
+
+/// One peer's snapshot is of that module, and another has never had it.
+#[test]
+fn the_owner_can_patch_past_a_module_that_has_been_lost() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    town.converge();
+    town.order(ann, &VERSIONS[1], (false, false));
+    town.run_until(|it| it.peers[bob].waits_for(Wait::Rules).is_some());
+    add(&mut town, ann, 1);
+    town.run_until(|it| it.read(ann, &["sum"]) == 10);
+    town.peers[ann].own.modules.clear();
+    town.restart(ann, &Opening::default(), 1);
+    town.run_until(|it| it.peers[ann].waits_for(Wait::Rules).is_some());
+    assert_eq!(town.activate(ann, &VERSIONS[2], true), Outcome::Taken);
+    town.run_until(|it| it.peers[bob].waits_for(Wait::Gap).is_some());
+    town.seal(ann);
+    town.converge();
+    assert_eq!(town.read(bob, &[]), json!({"sum": 100, "versions": [1, 2, 3]}));
+}

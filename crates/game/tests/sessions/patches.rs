@@ -77,3 +77,32 @@ fn a_screen_that_cannot_read_the_state_ends_and_says_why() {
     let mut ann = Player::<test_games::land::Land<0>>::new(node);
     until!(ann => ann.error.is_some());
 }
+
+#[test]
+fn a_world_whose_module_has_been_lost_goes_on_after_a_rescue() {
+    let world = World::hosted();
+    let mut ann = world.start::<Both>("ann", None);
+    let mut bob = world.start::<Bank>("bob", Some(ann.node()));
+    bob.pay([1]);
+    until!(ann, bob => bob.game.unsettled() == 0);
+    bob.crash();
+    // Another file with the same rules.
+    let lost = [&BANK[..], b"\0\x02\x01x"].concat();
+    ann.game.activate(&world.owner, lost.clone()).unwrap();
+    until!(ann => !ann.outcomes().is_empty() && !ann.node().snapshots().is_empty());
+    ann.crash();
+    let file = format!("ann/modules/{}.wasm", ModuleId::of(&lost));
+    std::fs::remove_file(world.dir.path().join(file)).unwrap();
+
+    let mut ann = world.start::<Both>("ann", None);
+    let mut bob = world.start::<Bank>("bob", Some(ann.node()));
+    bob.pay([2]);
+    until!(ann, bob => ann.has_waited_for(Wait::Rules) && bob.has_waited_for(Wait::Rules));
+    ann.game.rescue(&world.owner, BANK2.clone()).unwrap();
+    until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
+    assert_eq!(
+        (ann.outcomes(), ann.game.view().hash()),
+        (vec![Outcome::Taken], bob.game.view().hash())
+    );
+    assert_eq!(bob.game.state().paid()[&bob.account()], [1, 2]);
+}
