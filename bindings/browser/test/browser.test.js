@@ -188,15 +188,14 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
 
   it("the tutorial's page trades with a member, by the tutorial's rules", async () => {
     const block = (language) => readFileSync("../../docs/tutorial.md", "utf8").split(`\`\`\`${language}\n`)[1].split("```")[0];
-    const [folder, page] = [newFolder(), await chromium.tab()];
+    const [folder, page] = [newFolder(), await (await openBrowser(block("html"))).tab()];
     mkdirSync(folder);
     writeFileSync(`${folder}/market.js`, block("js"));
     const host = { game: node.buildGame(`${folder}/market.js`), presence: true };
     const ann = new node.Session(await node.Peer.start({ dataDir: `${folder}/ann`, host, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" }));
     try {
       assert.ok((await ann.moves.sell(4)).ok);
-      await page.route("**/index.html", (it) => it.fulfill({ contentType: "text/html", body: block("html") }));
-      await page.goto(`${page.url()}index.html#${await ann.peer.ticket()}`);
+      await page.goto(`${page.url()}?again#${await ann.peer.ticket()}`);
       page.setDefaultTimeout(90_000);
       await page.getByText("You have 20 coins.").waitFor();
       for (const text of ["and has 6 ore", "No: there is no ore"]) {

@@ -95,13 +95,13 @@ export async function proxy() {
 }
 
 /** `tab()` opens a page with storage of its own, in which the package is `m`. `lasting` starts a browser that keeps its storage in a folder. */
-export async function openBrowser() {
+export async function openBrowser(html = PAGE) {
   const files = createServer((request, response) => {
-    const name = basename(request.url);
+    const name = basename(request.url.split("?")[0]);
     const file = ["../dist/", "./rules/"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
     response.setHeader("content-type", name ? "text/javascript" : "text/html");
     response.setHeader("access-control-allow-origin", "*");
-    response.end(name && file ? readFileSync(file) : PAGE);
+    response.end(name && file ? readFileSync(file) : html);
   }).listen(0, "127.0.0.1");
   const options = {
     executablePath: process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((it) => join(it, "chromium")).find(existsSync),

@@ -6,7 +6,7 @@ use murmuration_chain::types::{
     Certificate, Date, Founding, Identity, Position, Post, Round, Time,
 };
 use murmuration_client::{
-    Client, Config, ConnectionId, Delivery, Item, Link, Output, Reading, Start, TlsKey,
+    Client, Config, ConnectionId, Delivery, Ended, Item, Link, Output, Reading, Start, TlsKey,
 };
 use murmuration_game::shell::ClientSession;
 use murmuration_game::{Load, MoveId};
@@ -236,8 +236,8 @@ impl Joined {
         let mut outputs = Vec::new();
         while let Some(output) = self.client.poll_output() {
             self.game.iter_mut().for_each(|it| it.on_output(&mut self.client, now, &output));
-            // A game restarts its client after a recovery.
-            if !matches!(output, Output::Ended(_)) || self.client.poll_timeout().is_none() {
+            // A game's next update restarts its client after a recovery.
+            if self.game.is_none() || !matches!(output, Output::Ended(Ended::GivenUp(_))) {
                 outputs.push(report::output(output, || self.tls.hashes(today), blobs));
             }
         }
