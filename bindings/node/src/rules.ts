@@ -19,6 +19,8 @@ export class Game {
   static topics: readonly string[] = [];
   /** Raise it in a patch that needs `migrate`. */
   static version = 1;
+  /** The language of the native rules whose stored game these go on from. An activation says if it needs this. */
+  static storedBy?: string;
 
   /** Runs once, at the world's beginning. */
   start(_ctx: Context): void {}

@@ -21,7 +21,7 @@ pub use limits::Limits;
 pub use machine::{Compiled, Machine, Memory, Portable, Stop};
 pub use module::{Instance, Module, Prepared};
 pub use outcome::{
-    Failure, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer, Verdict,
+    Failure, Language, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer, Verdict,
 };
 pub use state::{Entry, Field, State, Unwritable};
 pub use store::{Damaged, Entries, Store};

@@ -42,6 +42,21 @@ pub struct Manifest {
     /// The kinds of each move's arguments, by the move's name, if the module's language lists them.
     #[serde(default)]
     pub moves: Option<serde_json::Map<String, serde_json::Value>>,
+    /// The language of the native rules whose stored game it goes on from, if it says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_by: Option<Language>,
+}
+
+/// A language whose native rules stored their state as JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Language {
+    /// Node.js, and pages.
+    Node,
+    /// Python.
+    Python,
+    /// C#.
+    CSharp,
 }
 
 /// What came of a rule. Every machine gets the same, but for the words of a failure.

@@ -40,6 +40,7 @@ export class Game {
   static tables: readonly string[] = [];
   static topics: readonly string[] = [];
   static version = 1;
+  static storedBy?: string;
 
   start(_ctx: unknown): void {}
   joined(_ctx: unknown): void {}
@@ -125,7 +126,7 @@ function migrate(old: any, ctx: object, from: number): unknown {
       // C# stored each table as an array.
       const isObject = typeof value === "object" && value !== null && !Array.isArray(value);
       if (isObject && !game.tables.includes(name) && Array.isArray(old[name])) {
-        throw new TypeError(`the field ${name} was an array, so list it in \`static tables\`, or convert it in the \`migrate\` of a later version`);
+        throw new TypeError(`the field ${name} was an array, so convert it in the \`migrate\` of a later version, or add \`static storedBy = "csharp"\` if it was a table of C#`);
       }
     }
     return define(old, fresh, Object.keys(fresh).filter((name) => !Object.hasOwn(old, name)));
@@ -200,7 +201,7 @@ export function $serve(exported: any, file: string): void {
   for (const name of [...Object.keys(moves), "start", "joined", "left", "migrate"]) requireEnding(name);
   checkFields();
   serve(play, Object.setPrototypeOf(Object.fromEntries(tables.map((it) => [it, true])), null));
-  say(Say.Manifest, JSON.stringify({ abi: 1, version, tables, topics, moves: game.moves }));
+  say(Say.Manifest, JSON.stringify({ abi: 1, version, tables, topics, moves: game.moves, stored_by: game.storedBy }));
 }
 
 // The rest makes the globals fit for rules.

@@ -1,12 +1,13 @@
 //! The states and timers that native rules saved, as the plain JSON that a module gets.
 //!
-//! A snapshot does not name its language, so each is known by what it wrote:
+//! A snapshot does not name its language. Python is known by what it wrote, but a table of C# looks like any array. So
+//! the module must name the language wherever that decides the rows of one of its tables.
 //!
 //! | Language | Wrote | The module gets |
 //! |---|---|---|
 //! | Node.js | JSON | The same |
 //! | Python | JSON with sorted fields, and `{"$": [KIND, ..]}` for what JSON lacks | Arrays for sets and tuples, objects for dictionaries and records, and hex digits for bytes |
-//! | C# | JSON, with each table as an array of keys and values in turn | Rows, if it lists that field as a table |
+//! | C# | JSON, with each table as an array of keys and values in turn | Objects for tables |
 //! | Rust | Postcard, CBOR or RON | Those bytes, and `{"$inherited": HEX}` for a timer that is not JSON |
 //!
 //! A key that is not text is named by its JSON. For JavaScript, an integer that a double would round becomes a string.
@@ -14,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use murmuration_module::{Manifest, State};
+use murmuration_module::{Language, Manifest, State};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
@@ -73,7 +74,7 @@ fn keyed(pairs: Vec<(String, String)>) -> String {
 
 #[derive(Clone, Copy)]
 struct Reader {
-    is_python: bool,
+    language: Language,
     has_doubles_only: bool,
     room: usize,
 }
@@ -92,20 +93,27 @@ impl Reader {
         match json.as_bytes().first()? {
             b'[' => Some(format!("[{}]", all(json)?.join(","))),
             b'{' => match &members(json)?[..] {
-                [("\"$\"", tagged)] if self.is_python => match items(tagged)?[..] {
-                    ["\"bytes\"", digits] => Some(digits.into()),
-                    ["\"tuple\"" | "\"set\"", items] => {
-                        Some(format!("[{}]", all(items)?.join(",")))
+                [("\"$\"", tagged)] if self.language == Language::Python => {
+                    match items(tagged)?[..] {
+                        ["\"bytes\"", digits] => Some(digits.into()),
+                        ["\"tuple\"" | "\"set\"", items] => {
+                            Some(format!("[{}]", all(items)?.join(",")))
+                        }
+                        ["\"record\"", _, own] => fields(&members(own)?),
+                        ["\"dict\"", keys, values] => {
+                            let (keys, values) = (all(keys)?, all(values)?);
+                            (keys.len() == values.len())
+                                .then(|| keyed(keys.into_iter().zip(values).collect()))
+                        }
+                        _ => None,
                     }
-                    ["\"record\"", _, own] => fields(&members(own)?),
-                    ["\"dict\"", keys, values] => {
-                        let (keys, values) = (all(keys)?, all(values)?);
-                        (keys.len() == values.len())
-                            .then(|| keyed(keys.into_iter().zip(values).collect()))
-                    }
-                    _ => None,
-                },
-                members if self.is_python && members.iter().any(|it| it.0 == "\"$\"") => None,
+                }
+                members
+                    if self.language == Language::Python
+                        && members.iter().any(|it| it.0 == "\"$\"") =>
+                {
+                    None
+                }
                 members => fields(members),
             },
             _ => {
@@ -122,7 +130,7 @@ impl Reader {
         }
     }
 
-    /// A table of C#, whose keys are all different and all of one kind, and whose cells are never arrays.
+    /// A table of C#, whose keys are all different, and whose cells are never arrays.
     fn table(self, json: &str) -> Option<String> {
         let cells = items(json)
             .filter(|it| it.len() % 2 == 0 && it.iter().all(|it| !it.starts_with('[')))?;
@@ -130,26 +138,16 @@ impl Reader {
         Some(keyed(pairs.collect::<Option<_>>()?)).filter(|it| it.starts_with('{'))
     }
 
-    fn game(
-        self,
-        fields: &[(&str, &str)],
-        timers: &[Bytes],
-        tables: &[String],
-    ) -> Option<(String, Vec<Bytes>)> {
+    fn game(self, fields: &[(&str, &str)], timers: &[Bytes]) -> Option<(String, Vec<Bytes>)> {
         let mut names = BTreeSet::new();
         let field = |&(name, value): &(&str, &str)| {
-            let is_table = tables
-                .iter()
-                .any(|it| serde_json::from_str(name).is_ok_and(|name: String| name == *it));
             // In C#, a class and its base may each have a field of one name.
             let mut name = name.to_owned();
             while !names.insert(name.clone()) {
                 name.insert(name.len() - 1, '_');
             }
-            Some((
-                name,
-                is_table.then(|| self.table(value)).flatten().or_else(|| self.plain(value))?,
-            ))
+            let is_table = self.language == Language::CSharp && value.starts_with('[');
+            Some((name, if is_table { self.table(value) } else { self.plain(value) }?))
         };
         let timers = timers.iter().map(|it| self.plain(str::from_utf8(it).ok()?).map(Bytes::from));
         fields.iter().map(field).collect::<Option<Vec<_>>>().map(object).zip(timers.collect())
@@ -178,18 +176,61 @@ pub(super) fn plain(
             (Some(Bytes::copy_from_slice(state)), timers.into_iter().map(timer).collect());
         return Ok(Plain { state: State::default(), bytes, timers });
     };
-    let read = |is_python| {
-        Reader { is_python, has_doubles_only: manifest.moves.is_some(), room: MAX_DEPTH }.game(
-            &fields,
-            &timers,
-            &manifest.tables,
-        )
+    let has_doubles_only = manifest.moves.is_some();
+    let read =
+        |language| Reader { language, has_doubles_only, room: MAX_DEPTH }.game(&fields, &timers);
+    let names = Vec::from_iter(
+        fields.iter().map(|it| serde_json::from_str::<String>(it.0).unwrap_or_default()),
+    );
+    let has_items = |json: &str| json.starts_with('[') && json != "[]";
+    let doubtful = names
+        .iter()
+        .zip(&fields)
+        .find(|(name, it)| manifest.tables.contains(name) && has_items(it.1));
+    let read = match (manifest.stored_by, doubtful) {
+        (Some(language), _) => read(language),
+        (None, Some((name, _))) if read(Language::CSharp).is_some() => {
+            return Err(format!(
+                "the stored field {name:.80} may be a list, or a table of C#. Say which language stored the game, with \
+                `static storedBy = \"csharp\"`, \"node\" or \"python\" in the rules"
+            ));
+        }
+        _ => names
+            .is_sorted()
+            .then(|| read(Language::Python))
+            .flatten()
+            .or_else(|| read(Language::Node)),
     };
-    let names = Vec::from_iter(fields.iter().map(|it| serde_json::from_str::<String>(it.0).ok()));
-    let (state, timers) = (names.is_sorted().then(|| read(true)).flatten())
-        .or_else(|| read(false))
-        .ok_or("the stored game's state or timers are damaged")?;
+    let (state, timers) =
+        read.ok_or("the stored game is damaged, or is not of the language that `storedBy` names")?;
     let state = State::from_json(&state)
         .map_err(|it| format!("the stored game cannot go on, since {it}"))?;
     Ok(Plain { state, bytes: None, timers })
+}
+
+#[cfg(test)]
+#[test]
+fn no_array_is_taken_for_a_table_of_csharp_unasked() {
+    let read = |state: &str, stored_by: Option<&str>| {
+        let manifest =
+            serde_json::json!({"abi": 1, "version": 1, "tables": ["a"], "stored_by": stored_by});
+        let plain = plain(state.as_bytes(), Vec::new(), &serde_json::from_value(manifest).unwrap());
+        plain.map(|it| it.state.value_at(&[""; 0]).unwrap()).ok()
+    };
+    for (state, stored_by, wanted) in [
+        (r#"{"a":[1,5,2,7]}"#, None, None),
+        (r#"{"a":[1,5,2,7]}"#, Some("node"), Some(r#"{"a":[1,5,2,7]}"#)),
+        (r#"{"a":[1,5,2,7],"a":3}"#, Some("csharp"), Some(r#"{"a":{"1":5,"2":7},"a_":3}"#)),
+        (r#"{"a":[1,5,1,7]}"#, None, Some(r#"{"a":[1,5,1,7]}"#)),
+        (r#"{"a":[1,5,1,7]}"#, Some("csharp"), None),
+        (r#"{"a":{"$":["set",[1]]}}"#, Some("node"), Some(r#"{"a":{"$":["set",[1]]}}"#)),
+        (
+            r#"{"a":{"$":["set",[1]]},"b":{"$":1}}"#,
+            None,
+            Some(r#"{"a":{"$":["set",[1]]},"b":{"$":1}}"#),
+        ),
+        (r#"{"":1}"#, None, None),
+    ] {
+        assert_eq!(read(state, stored_by).as_deref(), wanted, "{state}");
+    }
 }

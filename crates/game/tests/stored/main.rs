@@ -158,10 +158,11 @@ fn a_game_in_python_goes_on() {
 }
 
 #[test]
-fn a_game_in_csharp_goes_on_once_its_tables_are_declared() {
+fn a_game_in_csharp_goes_on_once_the_rules_say_that_its_arrays_are_tables() {
     let mut host = Host::of("csharp");
-    assert!(host.refusal(market(&[])).contains("static tables"));
-    let odd = host.goes_on_as_ann(market(&[("/* tables */", r#", "odd""#)]));
+    assert!(host.refusal(market(&[])).contains("may be a list"));
+    assert!(host.refusal(market(&[(r#"["land", "bids"]"#, "[]")])).contains("was an array"));
+    let odd = host.goes_on_as_ann(market(&[("/* more */", "static storedBy = 'csharp';")]));
     assert_eq!(odd, r#"{"{\"X\":1,\"Y\":2}":"9223372036854775807"}"#);
 }
 

@@ -1,10 +1,11 @@
-// The rules in `native`, as a module. The tests fill in the topics and a further table.
+// The rules in `native`, as a module. The tests fill in the topics, and more.
 
 import { Game, Illegal } from "murmuration-peer";
 
 export default class Market extends Game {
   static topics = [/* topics */];
-  static tables = ["land", "bids" /* tables */];
+  static tables = ["land", "bids"];
+  /* more */
   static moves = { claim: ["integer"], count: [] };
   land = {};
   bids = {};
