@@ -97,12 +97,16 @@ struct Rewriter<'a> {
     data: DataSection,
 }
 
-pub(crate) fn instrument(file: &[u8]) -> Result<Instrumented, Invalid> {
+pub(crate) fn glance_at(file: &[u8]) -> Result<(), Invalid> {
     require(
         file.starts_with(b"\0asm"),
         "it is not WebAssembly. Make a module with `murmuration game build`",
     )?;
-    at_most(file.len(), MAX_MODULE_BYTES, "bytes")?;
+    at_most(file.len(), MAX_MODULE_BYTES, "bytes")
+}
+
+pub(crate) fn instrument(file: &[u8]) -> Result<Instrumented, Invalid> {
+    glance_at(file)?;
     let (mut parser, mut validator) =
         (wasmparser::Parser::new(0), wasmparser::Validator::new_with_features(FEATURES));
     parser.set_features(FEATURES);
