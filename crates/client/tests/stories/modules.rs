@@ -56,7 +56,8 @@ fn a_client_waits_for_a_gateway_that_has_yet_to_get_a_patch_and_reads_on_meanwhi
 
 #[test]
 fn a_client_finds_the_one_gateway_of_five_that_has_a_module_whatever_the_others_say() {
-    let lies: [fn(Object, Option<Bytes>) -> Option<Reply>; 4] = [
+    type Answer = fn(Object, Option<Bytes>) -> Option<Reply>;
+    let lies: [Answer; 4] = [
         |object, _| Some(Reply::Object(object, None)),
         |_, _| None,
         |object, bytes| Some(Reply::Object(object, bytes.map(|it| it.slice(1..)))),

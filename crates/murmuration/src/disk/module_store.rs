@@ -21,10 +21,13 @@ use crate::{FileError, lock};
 
 const FOLDER: &str = "modules";
 
+/// A file's hash, and its index once it has been read.
+type Held = (Hash, Option<Arc<BlobIndex>>);
+
 pub(crate) struct ModuleStore {
     data_dir: PathBuf,
-    /// Each file's hash, and its index once it has been read. It is never locked across I/O.
-    held: Mutex<BTreeMap<BlobName, (Hash, Option<Arc<BlobIndex>>)>>,
+    /// It is never locked across I/O.
+    held: Mutex<BTreeMap<BlobName, Held>>,
     /// Held while a file is written or set aside, so that a sound one is never taken for the damaged one before it.
     change: Mutex<()>,
 }
