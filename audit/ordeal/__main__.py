@@ -22,6 +22,7 @@ import councils  # noqa: F401, for its trials
 import gateways  # noqa: F401, for its trial and checks
 import machines  # noqa: F401, for its trials
 import medley  # noqa: F401, for its trial
+import modules  # noqa: F401, for its trials
 import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
 import packages  # noqa: F401, for its trials
@@ -33,6 +34,7 @@ import sessions  # noqa: F401, for its trial and checks
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
 import small_print  # noqa: F401, for its trials
+import tally  # noqa: F401, for its checks
 import visitors  # noqa: F401, for its trials and checks
 from trials import TRIALS
 from world import Stuck, World

@@ -329,6 +329,8 @@ class Clients:
                     elif payload.startswith(b"\xfe\x01"):
                         item["tag"] = f"envelope {item['id']}"
                         item["move"] = payload.partition(b'["add","')[2].partition(b'"]')[0].decode(errors="replace")
+                    elif payload.startswith(b'["add","'):
+                        item["tag"], item["is_move"] = json.loads(payload)[1], True
                     item["crc"] = zlib.crc32(payload)
                 row = self.write("item", reading=reading, **item)
                 if "history" in row or row.get("reason") == "given_up" or row["type"] == "desync":

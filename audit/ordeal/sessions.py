@@ -26,11 +26,18 @@ class Player(Peer):
 
     process: Any
     is_done = False
+    program = "session.py"
+
+    def last_argument(self) -> str:
+        return f"{self.name} {self.run}"
+
+    def note(self, w: World, kind: str, fields: Row) -> None:
+        w.write(kind, peer=self.name, **fields)
 
     async def start(self, w: World, env: dict[str, str]) -> None:
         self.run, self.may_exit = self.run + 1, False
         contacts = " ".join(it.contact for it in w.peers)
-        words = [GAMES / "session.py", w.file, self.dir, f"{self.host}:7700", contacts, f"{self.name} {self.run}"]
+        words = [GAMES / self.program, w.file, self.dir, f"{self.host}:7700", contacts, self.last_argument()]
         with (w.logs / f"{self.name}.log").open("a") as log:
             self.process = await asyncio.create_subprocess_exec(
                 sys.executable, *map(str, words), stdin=PIPE, stdout=PIPE, stderr=log, env=os.environ | env
@@ -42,7 +49,7 @@ class Player(Peer):
     async def listen(self, w: World) -> None:
         while (line := await self.process.stdout.readline()).endswith(b"\n"):
             kind, fields = json.loads(line)
-            w.write(kind, peer=self.name, **fields)
+            self.note(w, kind, fields)
             self.is_done |= kind == "game_done"
 
     async def suffer(self, w: World, env: dict[str, str]) -> None:

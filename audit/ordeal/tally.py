@@ -1,0 +1,238 @@
+"""The checks and plants of `modules.py`. They play the recorded stream on a model of `games/tally.js`, and compare."""
+
+import heapq
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Any
+
+from checks import at, direct, promise
+from facts import Facts, group
+from plants import first, plant
+from visitors import Row
+
+
+@dataclass
+class Model:
+    """The game, as the stream of events alone decides it."""
+
+    version: int = 1
+    states: list[Row] = field(default_factory=lambda: [{"count": 0, "digest": 0, "rows": {}}])
+    """The state after each rule that was taken."""
+    counts: dict[int, range] = field(default_factory=dict)
+    """Those that it goes through at each position, as timers fire."""
+    turns: list[tuple[int, str, bool]] = field(default_factory=list)
+    patches: dict[int, int] = field(default_factory=dict)
+    """The version in force after each activation's position."""
+    timers: list[tuple[int, int, str]] = field(default_factory=list)
+
+    def ring(self, tag: str, now: int) -> Row:
+        last = self.states[-1]
+        digest, rows = last["digest"], dict(last["rows"])
+        for letter in f"{tag} {now} {self.version}":
+            digest = (digest * 33 + ord(letter)) % 4294967291
+        rows[str(digest % 41)] = tag
+        if digest % 5 == 0:
+            del rows[str(digest % 41)]
+        return {"count": last["count"] + 1, "digest": digest, "rows": rows}
+
+    def wait(self, now: float) -> None:
+        while self.timers and self.timers[0][0] <= now:
+            due, _, tag = heapq.heappop(self.timers)
+            self.states.append(self.ring(tag, due))
+
+    def add(self, event: Row) -> None:
+        state = self.ring(event["tag"], event["time_ms"])
+        is_taken = state["digest"] % 7 != 0 and state["digest"] % 31 != 0
+        self.turns.append((event["position"], event["tag"], is_taken))
+        if is_taken:
+            self.states.append(state)
+            heapq.heappush(self.timers, (event["time_ms"] + 1 + state["digest"] % 3000, state["count"], event["tag"]))
+
+    def patch(self, event: Row, version: int) -> None:
+        if version > self.version:
+            self.version = version
+            self.states.append(self.ring("patch", event["time_ms"]))
+        self.patches[event["position"]] = self.version
+
+
+def model_of(f: Facts) -> Model:
+    model, position, since = Model(), 0, 0
+    while event := f["state"] and f.at(f.latest, position + 1):
+        model.wait(event["time_ms"])
+        model.counts[position] = range(since, len(model.states))
+        if event.get("is_move"):
+            model.add(event)
+        elif "move" in event:
+            tried = (it for it in f["move_tried"] if it["id"] == event["broadcaster"] and it["t"] < event["t"])
+            model.patch(event, max((it["version"] for it in tried), default=0))
+        position, since = position + 1, len(model.states) - 1
+    model.wait(float("inf"))
+    model.counts[position] = range(since, len(model.states))
+    return model
+
+
+def true_states(f: Facts) -> Iterator[str]:
+    model = model_of(f)
+    for row in f["state"]:
+        count = row["value"]["count"]
+        if count not in model.counts.get(row["position"], ()) or row["value"] != model.states[count]:
+            yield f"{at(row)} gave a state for position {row['position']} that the stream does not lead to"
+    for (position, _), rows in group(f["state"], lambda it: (it["position"], it["value"]["count"])).items():
+        if len({it["hash"] for it in rows}) > 1:
+            yield f"one state at position {position} has several hashes"
+    for row in f["patched"]:
+        if model.patches.get(row["position"]) != row["version"]:
+            yield f"{at(row)} confirmed version {row['version']} at position {row['position']}, which is no such patch"
+    yield from direct(f, "P65")
+
+
+def true_outcomes(f: Facts) -> Iterator[str]:
+    """P2, P9, P11 and P12 judge these calls too, as they do any event's."""
+    turns = set(model_of(f).turns)
+    answered = [it for it in f.receipts if it.get("is_move")]
+    for call in answered:
+        # Only a repeated call may come too late for its outcome.
+        is_forgotten = call["ok"] is None and f.calls[call["tag"]][0] is not call
+        if not is_forgotten and (call["position"], call["tag"], call["ok"]) not in turns:
+            yield f"{at(call)} gave {call['tag']} the false outcome {call['ok']}"
+    for peer, rows in group(answered + f["state"], "peer").items():
+        moments = sorted(
+            [(it["t"], 1, index) for index, it in enumerate(rows)]
+            + [(it["t0"], 0, index) for index, it in enumerate(rows)]
+        )
+        shown = None
+        for _, has_ended, index in moments:
+            row = rows[index]
+            if shown and shown["run"] != row["run"] and f.disk_faults(peer, shown["t0"], row["t"]):
+                shown = None
+            if has_ended and (not shown or row["position"] > shown["position"]):
+                shown = row
+            elif not has_ended and shown and row["k"] == "state" and row["position"] < shown["position"]:
+                yield f"{at(row)} gave the state at position {row['position']}, having shown {shown['position']}"
+
+
+def is_add(news: Row) -> bool:
+    return news["type"] == "move" and isinstance(news["value"], list)
+
+
+def may_lack(f: Facts, gap: Row) -> bool:
+    """Whether its peer has lost a disk or has skipped events."""
+    witnessed = (
+        f.items[it["reading"]] for it in f["reading"] if (it["peer"], it["reader"]) == (gap["peer"], "witness")
+    )
+    has_skipped = any(it.get("reason") == "lost" for items in witnessed for it in items)
+    return has_skipped or bool(f.disk_faults(gap["peer"], 0, gap["t"]))
+
+
+def whole_news(f: Facts) -> Iterator[str]:
+    model = model_of(f)
+    followers: dict[str, str] = {}
+    truth: dict[str, list[Any]] = {
+        "told": [[it["count"], it["digest"]] for it in model.states[1:]],
+        "move": model.turns,
+    }
+    places = {kind: {tuple(it): index for index, it in enumerate(whole)} for kind, whole in truth.items()}
+    for reader, rows in group(f["news"], "reader").items():
+        last, may_skip = {"told": -1, "move": -1}, set()
+        for news in rows:
+            kind = news["type"]
+            if kind == "gap":
+                may_skip = set(last)
+                if not may_lack(f, news):
+                    yield f"{at(news)} told the exporter {reader} of a gap, though it had all events and its disk"
+            elif kind == "told" or is_add(news):
+                said = tuple(news["value"]) if kind == "told" else (news["position"], news["value"][1], news["ok"])
+                index = places[kind].get(said)
+                if index is None:
+                    yield f"{at(news)} gave the exporter {reader} news that never was: {said}"
+                    continue
+                if index <= last[kind] or (index > last[kind] + 1 and kind not in may_skip):
+                    yield f"{at(news)} gave the exporter {reader} `{kind}` number {index} after number {last[kind]}"
+                last[kind] = index
+                may_skip.discard(kind)
+        for before, news in pairwise(rows):
+            if (
+                before["cursor"]
+                and news["cursor"]
+                and followers.setdefault(before["cursor"], news["cursor"]) != news["cursor"]
+            ):
+                yield f"{at(news)} gave {news['cursor']} after {before['cursor']}, and another peer other news"
+    yield from direct(f, "P67")
+
+
+def late_state(f: Facts) -> Row:
+    row: Row = next(it for it in reversed(f["state"]) if it["value"]["rows"])
+    return row
+
+
+def a_row_is_missing(f: Facts, _: list[Row]) -> None:
+    row = late_state(f)
+    row["value"] = row["value"] | {"rows": dict(list(row["value"]["rows"].items())[1:])}
+
+
+def a_state_is_of_another_position(f: Facts, _: list[Row]) -> None:
+    late_state(f)["position"] //= 2
+
+
+def a_hash_differs(f: Facts, rows: list[Row]) -> None:
+    rows.append(late_state(f) | {"hash": "00"})
+
+
+def a_patch_is_elsewhere(f: Facts, _: list[Row]) -> None:
+    f["patched"][0]["position"] += 1
+
+
+def a_game_stays_behind(f: Facts, _: list[Row]) -> None:
+    first(f["asked"], promise="P65", got=True)["got"] = False
+
+
+def a_refused_move_is_called_taken(f: Facts, _: list[Row]) -> None:
+    first(f.receipts, is_move=True, ok=False)["ok"] = True
+
+
+def a_state_lacks_an_answered_move(f: Facts, rows: list[Row]) -> None:
+    call = first(reversed(f.receipts), is_move=True)
+    rows.append(
+        first(f["state"], peer=call["peer"]) | {"t0": call["t"] + 0.001, "t": call["t"] + 0.002, "run": call["run"]}
+    )
+
+
+def a_retried_move_has_two_turns(f: Facts, rows: list[Row]) -> None:
+    event = next(it for it in f["item"] if it.get("is_move") and f.calls[it["tag"]][0]["keyed"])
+    rows.append(event | {"position": 10**9, "id": event["id"] + "0"})
+
+
+def news_is_skipped(f: Facts, rows: list[Row]) -> None:
+    rows.remove(first(f["news"], type="told"))
+
+
+def news_comes_twice(f: Facts, rows: list[Row]) -> None:
+    rows.append(first(f["news"], type="move", ok=True))
+
+
+def news_is_made_up(f: Facts, _: list[Row]) -> None:
+    first(f["news"], type="told")["value"] = [1, -1]
+
+
+def a_gap_has_no_cause(f: Facts, rows: list[Row]) -> None:
+    rows.append(f["news"][0] | {"type": "gap", "cursor": None})
+
+
+promise(65, "every daemon's game has the state that the stream leads to")(true_states)
+promise(66, "a move over HTTP has a true outcome, and the state includes it")(true_outcomes)
+promise(67, "an exporter gets all news once")(whole_news)
+for number, spoils in {
+    "P65": (
+        a_row_is_missing,
+        a_state_is_of_another_position,
+        a_hash_differs,
+        a_patch_is_elsewhere,
+        a_game_stays_behind,
+    ),
+    "P66": (a_refused_move_is_called_taken, a_state_lacks_an_answered_move),
+    "P12": (a_retried_move_has_two_turns,),
+    "P67": (news_is_skipped, news_comes_twice, news_is_made_up, a_gap_has_no_cause),
+}.items():
+    for spoil in spoils:
+        plant(number)(spoil)
