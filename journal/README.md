@@ -164,6 +164,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [4402](4402-rescues-and-desyncs.md) | Activations, rescues and desyncs | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 | [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
+| [4300](4300-a-module-that-limits-itself.md) | A module that limits and resets itself | Yes |
+| [4301](4301-the-store.md) | The store's tree, and what a move costs | Yes |
+| [4302](4302-stored-games-come-across.md) | Stored games come across to a module | Yes |
+| [4303](4303-moves-share-syncs.md) | Moves share the outbox's syncs | Yes |
 | [4500](4500-a-rust-state-as-entries.md) | A Rust game's state as entries of JSON | Yes |
 | [4501](4501-moves-and-news-over-http.md) | Moves and news over HTTP | Yes |
 | [4600](4600-javascript-rules-in-a-module.md) | JavaScript rules in a module | Yes |

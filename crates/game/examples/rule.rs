@@ -20,15 +20,8 @@ fn time(module: &[u8], plots: u32) -> Result<String, Box<dyn Error>> {
     let (mut instance, mut state) =
         (module.instance(), State::with_tables(&module.manifest().tables));
     let is_script = module.manifest().moves.is_some();
-    let survey =
-        |first| input("move", &format!(r#"["survey",{first},{}]"#, plots.min(first + 1_000)));
-    let surveys = (0..plots).step_by(1_000).filter(|_| is_script).map(survey);
-    for input in [input("start", "null")].into_iter().chain(surveys) {
-        assert_eq!(
-            instance.run(&mut state, input.as_bytes(), Limits::LARGE)?.verdict,
-            Verdict::Taken
-        );
-    }
+    let started = instance.run(&mut state, input("start", "null").as_bytes(), Limits::LARGE)?;
+    assert_eq!(started.verdict, Verdict::Taken);
     state.root();
     let mut rng = fastrand::Rng::new();
     let moves = Vec::from_iter((0..MOVES).map(|it| {
@@ -76,11 +69,14 @@ fn time(module: &[u8], plots: u32) -> Result<String, Box<dyn Error>> {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let script = murmuration_script::build(concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/../../bindings/python/bench/land.js"
-    ))?;
+    let source = tempfile::Builder::new().suffix(".js").tempfile()?;
     for plots in [100, 100_000, 1_000_000] {
+        std::fs::write(
+            &source,
+            include_str!("../../../bench/land.js")
+                .replace("PLOTS = 100", &format!("PLOTS = {plots}")),
+        )?;
+        let script = murmuration_script::build(&source)?;
         println!(
             "Rust, {plots} entries: {}",
             time(&test_games::module(&format!("land_{plots}")), plots)?

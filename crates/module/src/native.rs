@@ -11,7 +11,7 @@ use crate::{Compiled, Host, Machine, MachineError, Stop};
 
 /// So many modules' compiled code is kept in the process.
 const KEPT: usize = 8;
-/// A slot of the instrumented stack took at most 16 bytes in the deepest tests, so this is twice enough.
+/// Cranelift spills a value into at most 16 bytes, so this is twice what the instrumented stack's slots can need.
 const STACK_BYTES: usize = 1 << 20;
 
 fn trouble(error: impl std::fmt::Display) -> MachineError {

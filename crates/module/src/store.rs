@@ -13,6 +13,9 @@ type Hash = [u8; 32];
 /// Forks are hashed with this key and leaves with none, so that neither can pass for the other.
 const FORK_KEY: &Hash = b"murmuration store fork, format 1";
 
+/// Keys share their starts when encoded, so a few bytes could otherwise stand for any amount. No game comes near this.
+const MAX_DECODED_BYTES: usize = 1 << 30;
+
 /// An ordered Merkle tree of bytes. A clone shares all of it.
 #[derive(Clone, Default)]
 pub struct Store(Link);
@@ -366,10 +369,12 @@ impl Store {
             right
         };
         let (mut key, mut newest): (Vec<u8>, Link) = Default::default();
+        let mut room = MAX_DECODED_BYTES;
         for _ in 0..entries {
             let (shared, own, value): (u32, &[u8], &[u8]);
             ((shared, own, value), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
             let last = key.get(shared as usize..).ok_or(Damaged)?;
+            room = room.checked_sub(shared as usize + own.len() + value.len()).ok_or(Damaged)?;
             if newest.is_some() {
                 let bit = parting(last, own).filter(|_| last.cmp(own) == Ordering::Less);
                 let bit =

@@ -3,10 +3,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use murmuration::{LedgerVersion, Node, Options, OwnerKey, WorldFile};
-use murmuration_game::{Activation, JsonSession, News, Opening, Outcome};
+use murmuration_game::{Activation, JsonSession, News, Opening, Outcome, Wait};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -35,11 +36,11 @@ fn market(edits: &[(&str, &str)]) -> Vec<u8> {
     murmuration_script::build(path).unwrap()
 }
 
-/// The host of a stored world.
+/// A member of a stored world.
 struct Host {
     game: JsonSession,
     news: Vec<News>,
-    dir: TempDir,
+    dir: Rc<TempDir>,
 }
 
 fn options(dir: &Path, name: &str) -> Options {
@@ -53,12 +54,21 @@ impl Host {
     fn of(case: &str) -> Self {
         let dir = TempDir::new().unwrap();
         copy(&here().join("tests/stored").join(case), dir.path());
-        Self::start(dir, Opening::default())
+        Self::start(dir.into(), Opening::default())
     }
 
-    fn start(dir: TempDir, opening: Opening) -> Self {
+    fn start(dir: Rc<TempDir>, opening: Opening) -> Self {
         let node = Node::start(options(dir.path(), "peer")).unwrap();
         Self { game: JsonSession::open(node, opening).unwrap(), news: Vec::new(), dir }
+    }
+
+    /// Another member, with the stored folder of that name if there is one.
+    fn guest(&self, name: &str) -> Self {
+        let mut options = options(self.dir.path(), name);
+        (options.join, options.follow_only) =
+            (vec![self.game.node().status().contact.into()], true);
+        let game = JsonSession::open(Node::start(options).unwrap(), Opening::default()).unwrap();
+        Self { game, news: Vec::new(), dir: self.dir.clone() }
     }
 
     fn restart(self, topic: Option<&str>) -> Self {
@@ -183,16 +193,34 @@ fn a_newcomer_gets_the_state_of_a_game_that_has_come_across() {
         json!({&me: 42}),
         json!({"1": me, "10": me, "77": page_of("page")}),
     );
-    let dir = TempDir::new().unwrap();
-    fs::copy(host.dir.path().join("world"), dir.path().join("world")).unwrap();
-    let mut options = options(dir.path(), "guest");
-    options.join = vec![host.game.node().status().contact.into()];
-    let game = JsonSession::open(Node::start(options).unwrap(), Opening::default()).unwrap();
-    let mut guest = Host { game, news: Vec::new(), dir };
+    let mut guest = host.guest("new");
     guest.game.play(r#"["count"]"#.into()).unwrap();
     guest.until(|it| it.state()["counted"] == 3);
     host.until(|it| it.state()["counted"] == 3);
     assert_eq!(guest.game.view().hash(), host.game.view().hash());
+}
+
+#[test]
+fn guests_come_across_whether_or_not_they_hold_the_snapshot() {
+    let mut host = Host::of("guests");
+    let mut late = host.guest("late");
+    late.until(|it| it.news.iter().any(|it| matches!(it, News::Waiting(Wait::Rules, _))));
+    assert_eq!(host.activate(market(&[]), false), Outcome::Taken);
+    let mut early = host.guest("early");
+    let plots = [early.game.account(), late.game.account()].map(|it| json!(it));
+    for member in [&mut early, &mut late, &mut host] {
+        member.until(|it| {
+            it.game.unsettled() == 0
+                && it.state()["counted"] == 4
+                && it.game.view().time().as_secs() >= 72
+        });
+        let state = member.state();
+        assert_eq!(
+            [&state["land"]["71"], &state["land"]["72"], &state["expired"]],
+            [&plots[0], &plots[1], &json!([2])]
+        );
+    }
+    assert_eq!([early.game.view().hash(), late.game.view().hash()], [host.game.view().hash(); 2]);
 }
 
 /// The key of the page that played in that world.

@@ -125,3 +125,13 @@ fn the_deepest_tree_needs_no_stack() {
     };
     std::thread::Builder::new().stack_size(64 << 10).spawn(work).unwrap().join().unwrap();
 }
+
+#[test]
+fn a_few_bytes_cannot_stand_for_any_amount() {
+    let long = vec![0_u8; 1 << 20];
+    let mut bytes = postcard::to_stdvec(&(2_000_u32, 0_u32, &long, "")).unwrap();
+    for more in 0..1_999 {
+        bytes = postcard::to_extend(&(long.len() as u32 + more, "x", ""), bytes).unwrap();
+    }
+    assert!(Store::decode(&bytes).is_err());
+}

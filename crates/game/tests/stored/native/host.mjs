@@ -6,7 +6,9 @@ import { rules } from "./market.mjs";
 const m = await import(`${process.env.OLD}/bindings/node/dist/src/index.js`);
 const topics = process.argv.slice(2);
 const Market = rules(m, topics);
-const peer = await m.Peer.start({ world: "world", dataDir: "peer", found: true, listen: "127.0.0.1:0", gateway: "127.0.0.1:0", noPortMapping: true });
+const { GUEST, CONTACT } = process.env;
+const role = GUEST ? { dataDir: GUEST, join: [CONTACT], followOnly: true } : { dataDir: "peer", found: true, gateway: "127.0.0.1:0" };
+const peer = await m.Peer.start({ world: "world", listen: "127.0.0.1:0", noPortMapping: true, ...role });
 let [topic, game] = [topics[0], new m.Session(peer, Market)];
 for await (const line of createInterface(process.stdin)) {
   const [verb, name, ...words] = line.split(" ");
@@ -19,6 +21,6 @@ for await (const line of createInterface(process.stdin)) {
     game = new m.Session(peer, Market, { topic: (topic = verb === "open" ? name : topic) });
   }
   if (verb === "unsent") game.play(name), game.close();
-  console.log(verb === "link" ? await peer.link() : "done");
+  console.log(verb === "link" ? await peer.link() : verb === "contact" ? (await peer.status()).contact : "done");
 }
 await peer[Symbol.asyncDispose]();

@@ -6,7 +6,7 @@
 // build the packages for Node.js and browsers, and install that for Python. It takes a little over two minutes.
 //
 // Each host obeys lines, and answers each with one: `play MOVE NUMBER...` waits for the outcome, `commit NAME NUMBER`
-// bids, and `unsent MOVE` leaves a move in the outbox. That for Node.js also has `publish`, `open TOPIC` and `link`.
+// bids, and `unsent MOVE` leaves a move in the outbox. That for Node.js also has `publish`, `open TOPIC`, `link` and `contact`.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -42,8 +42,8 @@ function found(name, hasAccount) {
   return cwd;
 }
 
-function start(cwd, [program, ...words]) {
-  const child = spawn(program, words, { cwd, stdio: ["pipe", "pipe", "inherit"], env: { ...process.env, LD_LIBRARY_PATH: built } });
+function start(cwd, [program, ...words], env) {
+  const child = spawn(program, words, { cwd, stdio: ["pipe", "pipe", "inherit"], env: { ...process.env, LD_LIBRARY_PATH: built, ...env } });
   const [exit, answers] = [once(child, "exit"), createInterface(child.stdout)[Symbol.asyncIterator]()];
   async function tell(...lines) {
     let answer;
@@ -121,6 +121,21 @@ const cases = {
       await host.tell("open south", "play claim 5", "play lease 5 66000", "unsent count", "open north");
     };
     await story(host, { meanwhile });
+    await finish(name, cwd, host);
+  },
+  // One guest goes before the snapshot, and the other after it. Each has claimed a plot.
+  async guests(name) {
+    const cwd = found(name);
+    const host = start(cwd, NODE);
+    let late;
+    const meanwhile = async () => {
+      const CONTACT = await host.tell("contact");
+      const early = start(cwd, NODE, { GUEST: "early", CONTACT });
+      late = start(cwd, NODE, { GUEST: "late", CONTACT });
+      await Promise.all([early.tell("play claim 71", "unsent count").then(early.stop), late.tell("play claim 72")]);
+    };
+    await story(host, { meanwhile });
+    await late.tell("unsent count").then(late.stop);
     await finish(name, cwd, host);
   },
   // A move follows the snapshot.

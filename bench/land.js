@@ -1,14 +1,16 @@
-// The rules that the benchmarks of Python and C# play.
+// The rules that `games.sh` has Node.js, Python and C# play. It fills in the number of plots.
 
 import { Game, Illegal } from "murmuration-peer";
 
+const PLOTS = 100;
+
 export default class Land extends Game {
-  static moves = { survey: ["integer", "integer"], buy: ["integer", "boolean"] };
+  static moves = { buy: ["integer", "boolean"] };
   static tables = ["plots"];
   plots = {};
 
-  survey(ctx, first, end) {
-    for (let plot = first; plot < end; plot++) this.plots[plot] = { owner: "nobody", price: 0 };
+  start() {
+    for (let plot = 0; plot < PLOTS; plot++) this.plots[plot] = { owner: "nobody", price: 0 };
   }
 
   buy(ctx, plot, isBad) {
