@@ -32,7 +32,7 @@ groups:
           summary: This peer stays behind its links. Check its downlink, CPU and disk.
 
       - alert: MurmurationGameStuck
-        expr: murmuration_game_state{state=~"desync|rules|stopped"} == 1
+        expr: murmuration_game_state{state="desync"} == 1 or murmuration_game_state{state="rules"} == 1 or murmuration_game_state{state="stopped"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:

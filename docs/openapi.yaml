@@ -503,6 +503,9 @@ paths:
         keys are those of `POST /v1/events`: after 504 or a broken connection, repeat the call with the same
         `Idempotency-Key`, and the move has one turn. In a game with topics, the daemon plays in the first.
       parameters:
+        - name: after
+          in: query
+          schema: { $ref: "#/components/schemas/FirstUse" }
         - name: Idempotency-Key
           in: header
           schema: { $ref: "#/components/schemas/IdempotencyKey" }
@@ -589,15 +592,16 @@ paths:
 
         To resume, at any peer, ask again with `after` set to the last `cursor`. No line with a cursor comes twice. A peer
         keeps ten minutes or 16 MiB of news, and after a restart that of its last few snapshots. If it lacks some that follows the cursor, or a recovery
-        has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and goes on with what it has.
+        has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and ends. Read `/v1/state`, and resume after its `cursor`.
       parameters:
+        - $ref: "#/components/parameters/AllowGaps"
         - name: after
           in: query
           description: 0 is the very beginning. Without it, the stream has only what comes from now on.
           schema: { $ref: "#/components/schemas/NewsCursor" }
       responses:
         "200":
-          description: It ends only if the game or the peer stops.
+          description: It ends only at a gap, or if the game or the peer stops.
           content:
             application/x-ndjson: {}
         "400": { $ref: "#/components/responses/BadRequest" }

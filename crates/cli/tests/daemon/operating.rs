@@ -92,7 +92,8 @@ fn a_browser_streams_from_its_own_origin_and_a_rebound_page_gets_nothing() {
 #[test]
 #[ignore = "needs promtool"]
 fn metrics_pass_promtool_and_hold_every_series_that_the_alerts_use() {
-    let world = World::new();
+    let game = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/skyreach/skyreach.wasm");
+    let world = World::with(&format!("--round-ms 50 --game {game}"));
     let mut command =
         world.command("run --world world --data a --found --listen 127.0.0.1:0 --api 127.0.0.1:0");
     command.args(["--config", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/peer.toml")]);

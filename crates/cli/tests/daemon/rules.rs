@@ -193,9 +193,12 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
         late.news(&after).take_while(|it| *it != changes).filter(|it| it["type"] != "changed");
     assert_eq!(Vec::from_iter(news.map(|it| it["type"].clone())), ["move", "told"]);
     let lost = json!({"type": "gap", "reason": "lost"});
-    assert_eq!(late.news("after=0").next().unwrap(), lost);
+    assert!(late.news("after=0").eq([lost.clone()]));
+    assert!(
+        late.news("after=0&allow_gaps=true").take(2).eq([lost.clone(), json!({"type": "loaded"})])
+    );
     let (known, _) = cursor.rsplit_once('-').unwrap();
-    assert_eq!(peer.news(&format!("after={known}-00000000")).next().unwrap(), lost);
+    assert!(peer.news(&format!("after={known}-00000000")).eq([lost]));
 }
 
 #[test]

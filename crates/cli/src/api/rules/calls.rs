@@ -56,7 +56,10 @@ impl Api {
     }
 
     /// Waits until `read` finds something on the board.
-    async fn consult<T>(&self, mut read: impl FnMut(&Board) -> Option<T>) -> Result<T, ApiError> {
+    pub(super) async fn consult<T>(
+        &self,
+        mut read: impl FnMut(&Board) -> Option<T>,
+    ) -> Result<T, ApiError> {
         let (mut board, mut found) = (self.game.board.clone(), None);
         let is_over = |it: &Board| {
             found = read(it).filter(|_| it.ended.is_none());
@@ -99,10 +102,16 @@ fn not_known(message: String) -> ApiError {
     ApiError { problem: Problem { message, ..error.problem }, ..error }
 }
 
+#[derive(Deserialize)]
+struct FirstUse {
+    after: Option<u64>,
+}
+
 /// A move is an event whose payload is its JSON, so its key and its refusals are those of any event.
 pub(in crate::api) async fn play(
     State(api): Shared,
     caller: Source,
+    uri: Uri,
     headers: HeaderMap,
     mut body: Upload,
 ) -> Result<Json<Turn>, ApiError> {
@@ -112,6 +121,7 @@ pub(in crate::api) async fn play(
     serde_json::from_slice::<&RawValue>(&json).map_err(|why| {
         ApiError::bad_request(format!("a move is JSON, such as [\"claim\", 7]: {why}"))
     })?;
+    let FirstUse { after } = request::query(&uri)?;
     api.require_module()?;
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let is_key_new = headers.get("idempotency-key-is-new").is_some_and(|it| it == "true");
@@ -125,6 +135,7 @@ pub(in crate::api) async fn play(
         Some(_) => not_known(format!("{}; repeat the move with its key", refusal.problem.message)),
         None => refusal,
     })?;
+    api.recall(key, after);
     let accepted = api.publish(&caller, Post { topic, payload: json }, key, is_key_new)?.await?;
     let position = Position(accepted.position);
     let event = accepted.id.parse().expect("an event's ID can be read back");

@@ -41,11 +41,25 @@ pub(super) struct Reading {
     cursor: Cursor,
     /// The number of its next line, once it has found its place.
     next: Option<u64>,
+    allows_gaps: bool,
+    /// It has been told of a gap that it does not allow.
+    pub has_ended: bool,
 }
 
 impl Reading {
-    pub fn after(cursor: Cursor) -> Self {
-        Self { cursor, next: None }
+    pub fn after(cursor: Cursor, allows_gaps: bool) -> Self {
+        Self { cursor, next: None, allows_gaps, has_ended: false }
+    }
+
+    fn lose(&mut self, text: &mut Vec<u8>) {
+        text.extend(LOST.as_bytes());
+        self.has_ended = !self.allows_gaps;
+    }
+
+    fn write(&self, text: &mut Vec<u8>, line: &[u8]) {
+        if !self.has_ended {
+            text.extend_from_slice(line);
+        }
     }
 }
 
@@ -56,8 +70,9 @@ impl Feed {
     }
 
     /// A stream of what comes from now on.
-    pub fn tail(&self) -> Reading {
-        Reading { cursor: self.cursor(), next: Some(self.dropped + self.lines.len() as u64) }
+    pub fn tail(&self, allows_gaps: bool) -> Reading {
+        let next = Some(self.dropped + self.lines.len() as u64);
+        Reading { next, ..Reading::after(self.cursor(), allows_gaps) }
     }
 
     /// The state has been replaced by one that includes the news up to `cursor`.
@@ -95,16 +110,19 @@ impl Feed {
         let mut text = Vec::new();
         let known = reading.next.and_then(|it| it.checked_sub(self.dropped));
         let mut index = known.map_or_else(|| self.seek(reading, &mut text), |it| it as usize);
-        while let Some(line) = self.lines.get(index).filter(|_| text.len() < room) {
+        while let Some(line) =
+            self.lines.get(index).filter(|_| text.len() < room && !reading.has_ended)
+        {
             let before = index.checked_sub(1).map_or(self.start, |it| self.lines[it].cursor);
             // A peer that is behind the stream goes over news that the stream has had.
             let is_new = line.cursor > reading.cursor;
             if is_new && before != reading.cursor {
                 // The stream has had news of another history.
-                text.extend([LOST, LOADED].concat().as_bytes());
+                reading.lose(&mut text);
+                reading.write(&mut text, LOADED.as_bytes());
             }
             if is_new || before == reading.cursor {
-                text.extend_from_slice(&line.text);
+                reading.write(&mut text, &line.text);
                 reading.cursor = line.cursor;
             }
             index += 1;
@@ -116,12 +134,12 @@ impl Feed {
     /// Where a stream goes on that is new, or whose next line is gone.
     fn seek(&self, reading: &mut Reading, text: &mut Vec<u8>) -> usize {
         if reading.cursor < self.start {
-            text.extend(LOST.as_bytes());
+            reading.lose(text);
             reading.cursor = self.start;
         }
         // The changes that followed that news may be gone.
         if reading.cursor == self.start {
-            text.extend(LOADED.as_bytes());
+            reading.write(text, LOADED.as_bytes());
         }
         self.lines.partition_point(|it| it.cursor < reading.cursor)
     }
@@ -139,7 +157,7 @@ fn a_stream_gets_each_piece_of_news_once_or_else_a_gap() {
         let (mut rng, mut feed, mut now) =
             (fastrand::Rng::with_seed(seed), Feed::default(), Instant::now());
         let (mut reading, mut told, mut had, mut may_skip) =
-            (Reading::after(cursor(0)), 0u64, 0, false);
+            (Reading::after(cursor(0), true), 0u64, 0, false);
         for _ in 0..500 {
             now += Duration::from_secs(rng.u64(..60));
             match rng.u8(..100) {
@@ -147,7 +165,7 @@ fn a_stream_gets_each_piece_of_news_once_or_else_a_gap() {
                     told = (told + rng.u64(..20)).saturating_sub(10);
                     feed.restart(cursor(told));
                 }
-                1..4 => reading = Reading::after(cursor(had)),
+                1..4 => reading = Reading::after(cursor(had), true),
                 4..20 => feed.push(cursor(told), "changed\n".into(), now),
                 20..80 => {
                     told += 1;

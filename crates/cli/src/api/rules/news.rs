@@ -27,17 +27,20 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 #[derive(Deserialize)]
 struct Start {
     after: Option<String>,
+    #[serde(default)]
+    allow_gaps: bool,
 }
 
 pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
-    let after: Option<Cursor> =
-        request::query::<Start>(&uri)?.after.map(|it| it.parse()).transpose()?;
+    let Start { after, allow_gaps } = request::query(&uri)?;
+    let after: Option<Cursor> = after.map(|it| it.parse()).transpose()?;
     api.require_module()?;
     let (room, board) = (api.memory.lasting(2 * CHUNK_BYTES)?, api.game.board.clone());
-    if let Some(why) = &board.borrow().ended {
-        return Err(why.clone().into());
-    }
-    let reading = after.map_or_else(|| board.borrow().feed.tail(), Reading::after);
+    let reading = api.consult(|board| match after {
+        Some(cursor) => Some(Reading::after(cursor, allow_gaps)),
+        None => board.view.module().map(|_| board.feed.tail(allow_gaps)),
+    });
+    let reading = reading.await?;
     let chunks = stream::unfold((board, reading, room), async |mut stream| {
         Some((Ok::<_, Infallible>(next_lines(&mut stream.0, &mut stream.1).await?), stream))
     });
@@ -51,8 +54,11 @@ pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Respons
     Ok((headers, Extension(IsStream), Body::from_stream(moved.chain(chunks))).into_response())
 }
 
-/// There are none once the game has stopped.
+/// There are none once the game has stopped, or after a gap that is not allowed.
 async fn next_lines(board: &mut watch::Receiver<Board>, reading: &mut Reading) -> Option<Vec<u8>> {
+    if reading.has_ended {
+        return None;
+    }
     let mut text = Vec::new();
     let has_more = |it: &Board| {
         // Until the state is loaded, the feed cannot tell where it will begin.
