@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_chain::topics::Sections;
-use murmuration_chain::types::{Position, Topic};
+use murmuration_chain::types::{self, Offer, Position, Snapshot, Topic};
 use murmuration_client::{Delivery, Item};
 use murmuration_module::{Manifest, ModuleId, State, Store};
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,11 @@ pub(crate) fn sections_of(snapshot: &Bytes) -> Vec<(Option<Topic>, Bytes)> {
     let Sections { topics, rest } = Sections::split(snapshot);
     let rest = topics.is_empty().then_some((None, rest));
     topics.into_iter().map(|(topic, it)| (Some(topic), it)).chain(rest).collect()
+}
+
+/// The name under which a snapshot is sealed, unless it is too large.
+pub(crate) fn offer_of(position: Position, bytes: &Bytes) -> Option<Offer> {
+    types::Manifest::of(&Snapshot { position, bytes: bytes.clone() }).map(|it| it.offer())
 }
 
 impl Stage<'_> {

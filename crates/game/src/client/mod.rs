@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Manifest, Offer, Phase, Position, Post, Snapshot, Ticket, Time};
+use murmuration_chain::types::{Offer, Phase, Position, Post, Ticket, Time};
 use murmuration_client::{self as client, Bookmark, Client, Ended, Item, Output, Reading};
 use murmuration_module::ModuleId;
 
 use self::audit::Audit;
 use crate::engine::{Dispute, Input, Link, Rival, Start};
-use crate::game::Game;
+use crate::game::{Game, offer_of};
 use crate::replica::Stage;
 use crate::{GameError, Wait};
 
@@ -72,10 +72,6 @@ impl Memory {
             _ => {}
         }
     }
-}
-
-fn offer_of(position: Position, bytes: &Bytes) -> Option<Offer> {
-    Manifest::of(&Snapshot { position, bytes: bytes.clone() }).map(|it| it.offer())
 }
 
 impl Visitor<'_> {

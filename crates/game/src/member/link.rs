@@ -17,12 +17,12 @@ use murmuration::{
 use murmuration_client::Item;
 use murmuration_module::ModuleId;
 
-use super::saver::{Due, Saver, keep, keep_sealed, offer_of};
+use super::saver::{Due, Saver, keep, keep_sealed};
 use super::tentative::Guesses;
 use super::{Shared, TICK, repair};
 use crate::engine::{Dispute, Input, Link, Rival, Start};
 use crate::envelope::{Body, Turn, wrap};
-use crate::game::Game;
+use crate::game::{Game, offer_of};
 use crate::prediction::Shown;
 use crate::replica::{Note, Replica, Stage};
 use crate::{GameError, News, Wait, lock};

@@ -6,11 +6,10 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use murmuration::{Bookmark, Bytes, Node, Offer, Position, SnapshotError, Topic, write_whole};
-use murmuration_chain::types::{Manifest, Snapshot};
+use murmuration::{Bookmark, Node, Offer, Position, SnapshotError, Topic, write_whole};
 use tokio::sync::oneshot;
 
-use crate::game::Game;
+use crate::game::{Game, offer_of};
 use crate::screen::Tray;
 use crate::{News, Wait};
 
@@ -38,10 +37,6 @@ pub(super) struct Saver {
     pub storing: Option<BoxFuture<'static, Stored>>,
     /// The last few that the disk did not take, which the peer cannot compare with the world's.
     pub unsaved: VecDeque<Offer>,
-}
-
-pub(super) fn offer_of(position: Position, bytes: &Bytes) -> Option<Offer> {
-    Manifest::of(&Snapshot { position, bytes: bytes.clone() }).map(|it| it.offer())
 }
 
 /// Does long work on a thread of its own.

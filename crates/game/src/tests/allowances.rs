@@ -141,3 +141,16 @@ fn known_issue_cheaters_with_many_keys_hold_back_a_heavy_move() {
     it.apply(PeerId([1; 32]), 60_000, turn(2, r#"["work",10000]"#));
     assert!(it.deferred.is_empty(), "the heavy move is held back");
 }
+
+#[test]
+fn others_moves_that_are_not_final_take_bounded_steps() {
+    let game = Game::decode(&Device::begin(&BUSY)).unwrap();
+    let view = crate::View { replica: Some(game.replicas[0].clone()), ..crate::View::default() };
+    let (mut guess, before) =
+        (crate::prediction::Prediction::on(view), crate::library::STEPS_RUN.get());
+    let json = |serial| if serial == 2 { r#"["work",10]"# } else { r#"["work",-1]"# };
+    let shown = (1..=8192).map(|serial| (serial, cheater(0), json(serial).into()));
+    guess.add_others(&mut load(&BUSY).unwrap().instance(), shown.collect());
+    assert_eq!(read(&guess.state, &["done"]), 1);
+    assert!(crate::library::STEPS_RUN.get() - before <= 52_000_000);
+}

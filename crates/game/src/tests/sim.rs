@@ -55,7 +55,7 @@ struct Wire<'a> {
 }
 
 fn offer_of(position: Position, bytes: &Bytes) -> Rival {
-    Rival::Snapshot(Manifest::of(&Snapshot { position, bytes: bytes.clone() }).unwrap().offer())
+    Rival::Snapshot(crate::game::offer_of(position, bytes).unwrap())
 }
 
 impl Link for Wire<'_> {
