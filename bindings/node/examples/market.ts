@@ -1,5 +1,5 @@
 // A market with claims and sealed auctions: `market.js FOLDER` hosts, `market.js FOLDER TICKET` joins.
-// The host first runs `npx murmuration-build market-rules.ts --out market.wasm`.
+// The host first runs `npx --no murmuration-build market-rules.ts --out market.wasm`.
 // Type `claim PLOT`, `auction PLOT` or `bid PLOT COINS`.
 
 import { createInterface } from "node:readline";

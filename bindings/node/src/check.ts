@@ -15,6 +15,7 @@ import { Refused } from "./types.js";
  * that is beside the file. It blocks for a few seconds, since it also tries the module's `start`.
  */
 export function buildGame(rules: string, out = rules.replace(/(\.\w+)?$/, ".wasm")): string {
+  if (!out.endsWith(".wasm")) throw new Refused("bad_request", `a module's name must end in .wasm, and ${out} does not`);
   const built = loadNative().buildGame(rules);
   if (typeof built === "string") throw new Refused("bad_request", built);
   // A module that does not start must not replace one that does.

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { checkDeterminism, type Context, Game, player, Script } from "../src/index.js";
+import { buildGame, checkDeterminism, type Context, Game, player, Script } from "../src/index.js";
 import { Bank, Bank2, moduleOf } from "./bank.js";
 
 const [ANN, BANK] = [player("ann"), moduleOf(Bank)];
@@ -61,6 +61,7 @@ test("the package's command builds rules, and keeps the last module if they have
     const { status, stderr } = build(mistake);
     assert(status === 1 && stderr.includes("my.rules.ts:3"), stderr);
   }
+  assert.throws(() => buildGame(join(cwd, "my.rules.ts"), join(cwd, "my.rules.ts")), /must end in .wasm/);
   assert.deepEqual(readdirSync(cwd), ["my.rules.ts", "my.rules.wasm"]);
   assert(readFileSync(join(cwd, "my.rules.wasm")).equals(built));
 });
