@@ -177,3 +177,19 @@ fn a_retry_from_before_all_that_its_peer_remembers_is_unknown_and_makes_no_event
     world.fails("publish pay --data new --key oldest --after 0", "not known");
     assert_eq!(peer.publish(b"last").ok()["position"], recent["position"].as_u64().unwrap() + 1);
 }
+
+#[test]
+fn nor_does_such_a_retry_make_a_move() {
+    let world = stored(5);
+    fs::remove_dir_all(world.path("peer/snapshots")).unwrap();
+    world.succeeds(MIGRATE);
+    fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
+    let peer = world.start("new", "").live();
+    let game = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/skyreach/skyreach.wasm");
+    world.succeeds(&format!("game activate {game} --data new --rescue"));
+    let call = |key, after: u64| {
+        peer.call(&format!("POST /v1/moves?after={after}"), &[("idempotency-key", key)], b"7")
+    };
+    eventually("it is sure of its keys", || (call("recent", 6).status == 200).then_some(()));
+    call("old", 5).is_error(504, "unknown", "");
+}
