@@ -19,3 +19,6 @@ When outcomes come, one transaction reads all records, takes in those of other t
 **The cost.** A prediction comes one write to the disk after the call, which was not timed. A page can no longer import a player by filling `localStorage` once it has one, so `playerKey` gives the key for the option `key`.
 
 **Tests.** [`storage.test.js`](../bindings/browser/test/storage.test.js) runs in Chromium, with outboxes that 01a52e50 wrote. `a_page_sends_each_stored_move_once_and_no_other` has three tabs with late and failing writes, on 300 seeds.
+
+A busy machine later showed that a reload still lost moves whose write was waiting for a fold, since Chromium drops a closed page's queued transactions.
+With another transaction held open, 12 of 12 reloads lost them. A page that closes now aborts its fold first. Another tab's fold can still delay the write, but such a move was never predicted.

@@ -5,6 +5,8 @@ import type { Records } from "./records.js";
 import { toBytes, toText } from "./storage.js";
 import type { Bytes, Span, Wasm } from "./wasm.js";
 
+const PAGE_EVENTS = ["pagehide", "pageshow"];
+
 /** Records that will be written together. */
 class Batch {
   readonly ids: number[] = [];
@@ -21,6 +23,7 @@ export class Outbox {
   #batch?: Batch;
   #writes = 0;
   #needsFold = false;
+  #isClosing = false;
   /** Without locks, two tabs of a player can play at once. Each then makes the other's moves too, in case that closes. */
   #otherTabs?: BroadcastChannel;
 
@@ -40,7 +43,7 @@ export class Outbox {
       texts.slice(1).forEach((it) => this.#adopt(it));
       [this.#known, this.#otherTabs] = [new Set(texts), new BroadcastChannel(`murmuration:${this.name}`)];
       this.#otherTabs.onmessage = () => this.#fold();
-      addEventListener("pagehide", this.#add);
+      for (const type of PAGE_EVENTS) addEventListener(type, this.#heedPage);
       // Another tab must learn that its moves may now be sent from here.
       this.#fold();
       this.#otherTabs.postMessage(null);
@@ -68,14 +71,15 @@ export class Outbox {
   /** Writes what is left with no wait for earlier writes, since the page may be closing. */
   close(): void {
     this.save();
-    this.#add();
-    removeEventListener("pagehide", this.#add);
+    this.#hurry();
+    for (const type of PAGE_EVENTS) removeEventListener(type, this.#heedPage);
     this.#otherTabs?.close();
     this.#otherTabs = undefined;
   }
 
   /** One write is under way at a time, so a slow disk gets larger batches. Moves go first. */
   #goOn(): void {
+    if (this.#isClosing) return this.#hurry();
     if (this.#writes === 0) this.#add();
     if (this.#writes > 0 || !this.#needsFold) return;
     this.#needsFold = false;
@@ -92,12 +96,22 @@ export class Outbox {
     });
   }
 
+  readonly #heedPage = ({ type }: Event): void => {
+    this.#isClosing = type === "pagehide";
+    this.#goOn();
+  };
+
+  #hurry(): void {
+    if (this.#batch) this.records.stopFolding?.();
+    this.#add();
+  }
+
   #fold(): void {
     this.#needsFold = true;
     this.#goOn();
   }
 
-  readonly #add = (): void => {
+  #add(): void {
     const batch = this.#batch;
     if (!batch) return;
     this.#batch = undefined;
@@ -109,7 +123,7 @@ export class Outbox {
       this.news.push(failure ? { type: "unsaved", value: failure.message } : { type: "stored" });
       batch.end(failure);
     });
-  };
+  }
 
   #write(writing: Promise<void>, then: (error?: Error) => void): void {
     this.#writes++;

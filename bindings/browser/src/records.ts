@@ -10,12 +10,15 @@ export interface Records {
   add(texts: string[]): Promise<void>;
   /** Replaces all with what `fold` makes of them, with no other tab's write in between. A crash may undo that. */
   fold(fold: (texts: string[]) => string): Promise<void>;
+  /** Gives up a fold that is under way. That needs the page, and a write that waits for it is lost when the page closes. */
+  stopFolding?(): void;
 }
 
 /** A record's key is `[name, serial, page]`, so no tab ever writes over another's. The fold has serial 0. */
 export class InDatabase implements Records {
   readonly #page = crypto.getRandomValues(new Uint32Array(2)).join();
   #serial = 0;
+  #folding?: IDBTransaction;
 
   constructor(
     private readonly name: string,
@@ -50,10 +53,19 @@ export class InDatabase implements Records {
 
   fold(fold: (texts: string[]) => string): Promise<void> {
     return transact("relaxed", async (store) => {
+      this.#folding = store.transaction;
       const whole = fold(await this.#all(store));
       store.delete(this.#range);
       store.put(whole, [this.name, 0, this.#page]);
     });
+  }
+
+  stopFolding(): void {
+    try {
+      this.#folding?.abort();
+    } catch {
+      // It has ended, or needs the page no more.
+    }
   }
 
   async #all(store: IDBObjectStore): Promise<string[]> {

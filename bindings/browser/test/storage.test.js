@@ -147,6 +147,30 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     assert.deepEqual(await play(await chromium.load(page), printed.link), ["sent", "writing", "queued", "bye"]);
   });
 
+  it("a reload keeps a move that was made while the outbox was being folded", async () => {
+    const [{ printed }, page, said] = [await chatHost(), await chromium.tab(), []];
+    await play(page, printed.link);
+    for (const how of ["close", "pagehide"]) {
+      const [[name]] = (await inDatabase(page, (store) => store.getAllKeys())).filter(Array.isArray);
+      await page.evaluate(async ([how, name]) => {
+        // The next fold goes on for as long as the page does.
+        const isFolding = new Promise((resolve) => {
+          IDBObjectStore.prototype.getAll = function spin() {
+            this.get("key").onsuccess = () => (resolve(), spin.call(this));
+            return {};
+          };
+        });
+        // As if another tab had written.
+        new BroadcastChannel(`murmuration:${name}`).postMessage(null);
+        await isFolding;
+        if (how === "close") game.moves.say(how), game.peer.close();
+        else addEventListener("pagehide", () => game.moves.say(how));
+      }, [how, name]);
+      said.push(how);
+      assert.deepEqual(await play(await chromium.load(page), printed.link), said);
+    }
+  });
+
   it("a move that cannot be stored is refused and never made, and the game goes on", async () => {
     const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);
