@@ -17,7 +17,7 @@ Only the last was built. Node.js prints a proxy's target and never asks its trap
 A page validates and instruments a module with the same Rust as a member, and the same Rust answers its calls. JavaScript only compiles, instantiates and copies bytes.
 A trial with a second host in JavaScript agreed with wasmtime, but it would have had to repeat the store and every price.
 
-That has a price: with the store and the new layer, the package grew from 595 to 948 kB with gzip, also for pages with no game. A second file, loaded only by a session, was not tried.
+That has a price: with the store and the new layer, the package grew from 595 to 948 kB with gzip, also for pages with no game. Of that, the validator takes about 87 kB, and the instrumenter with the store about 60. A second file, loaded only by a session, was not tried.
 
 Compiling is synchronous. Chromium allows that up to 8 MiB, which no instrumented module may pass, and it compiles each function at its first use.
 A worker would keep rules off the page's thread, but `predicted` must answer within its call.
