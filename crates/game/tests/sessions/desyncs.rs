@@ -108,3 +108,20 @@ fn a_peer_whose_own_snapshot_was_wrong_computes_it_again_from_the_last_agreed_on
     );
     assert_eq!(bob.node().snapshots().pop(), bob.node().status().sealed_snapshot);
 }
+
+#[test]
+fn a_split_of_one_against_one_ends_once_the_wrong_game_has_computed_its_state_again() {
+    let world = World::new();
+    let mut ann: Player = world.start("ann", None);
+    let node = Node::start(world.options("bob", Some(ann.node()))).unwrap();
+    until!(ann => node.status().council.seated);
+    let (position, forged) = pay_and_forge(&mut ann, &mut []);
+    until!(ann => node.put_snapshot(position, forged.clone()).wait().is_ok());
+    until!(ann => ann.has_waited_for(Wait::Desync) && node.status().desync.is_some());
+    assert_eq!(sealed(&node), 0, "it is no split");
+
+    let mut bob: Player = Player::new(node);
+    bob.pay([777]);
+    until!(ann, bob => [&ann, &bob].iter().all(|it| it.game.is_ready() && it.game.state().payments() == 501));
+    assert!(is_honest(&ann) && is_honest(&bob));
+}
