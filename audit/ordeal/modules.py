@@ -11,7 +11,7 @@ from api import BROKEN, UNSENT
 from clients import UNKNOWN, Message
 from packages import GAMES, build
 from sessions import PLAY_S, Player
-from trials import busy_world, harry, outlast_retention, start_all, trial, without
+from trials import busy_world, harry, mend_overruled, outlast_retention, overrule, start_all, trial, without
 from visitors import Row
 from world import RECOVERY_S, Misfire, World
 
@@ -224,6 +224,26 @@ async def lost_patcher(w: World) -> None:
         await table.owe("the loss of the daemon that was patched")
 
 
+async def overruled_game(w: World) -> None:
+    """The owner recovers the small side of a cut. The other side plays on and is patched, and is then repaired."""
+    table = Table(w)
+    peers = await table.open(4)
+    owner, *rest = peers
+    await table.patch(peers)
+    await sleep(5)
+    await overrule(w, peers, 10)
+    await table.patch(rest)
+    await w.heal()
+    await w.owe_state("P32", "the cut healed", rest, "diverged")
+    await sleep(4)
+    await mend_overruled(w, owner, rest)
+    await w.settle("P32", "the repairs")
+    await table.patch(peers)
+    await sleep(20)
+    await table.owe("the repairs")
+
+
+trial(cores=1, seconds=110)(overruled_game)
 trial(cores=2, seconds=200)(patches)
 trial(cores=2, seconds=130)(missed_patches)
 trial(cores=1, seconds=90)(lost_patcher)

@@ -1,9 +1,10 @@
 """The checks and plants of `modules.py`. They play the recorded stream on a model of `games/tally.js`, and compare."""
 
 import heapq
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import Any
 
 from checks import at, direct, promise
@@ -36,6 +37,10 @@ class Model:
             del rows[str(digest % 41)]
         return {"count": last["count"] + 1, "digest": digest, "rows": rows}
 
+    def has(self, state: Row) -> bool:
+        count = state["value"]["count"]
+        return count in self.counts.get(state["position"], ()) and state["value"] == self.states[count]
+
     def wait(self, now: float) -> None:
         while self.timers and self.timers[0][0] <= now:
             due, _, tag = heapq.heappop(self.timers)
@@ -56,9 +61,9 @@ class Model:
         self.patches[event["position"]] = self.version
 
 
-def model_of(f: Facts) -> Model:
+def model_of(f: Facts, history: int) -> Model:
     model, position, since = Model(), 0, 0
-    while event := f["state"] and f.at(f.latest, position + 1):
+    while event := f["state"] and f.at(history, position + 1):
         model.wait(event["time_ms"])
         model.counts[position] = range(since, len(model.states))
         if event.get("is_move"):
@@ -72,24 +77,27 @@ def model_of(f: Facts) -> Model:
     return model
 
 
+def models_of(f: Facts) -> dict[int, Model]:
+    return {history: model_of(f, history) for history in f.histories}
+
+
 def true_states(f: Facts) -> Iterator[str]:
-    model = model_of(f)
+    models = models_of(f)
     for row in f["state"]:
-        count = row["value"]["count"]
-        if count not in model.counts.get(row["position"], ()) or row["value"] != model.states[count]:
+        if not any(models[it].has(row) for it in f.histories_of(row)):
             yield f"{at(row)} gave a state for position {row['position']} that the stream does not lead to"
-    for (position, _), rows in group(f["state"], lambda it: (it["position"], it["value"]["count"])).items():
+    for (position, _), rows in group(f["state"], lambda it: (it["position"], it["value"]["digest"])).items():
         if len({it["hash"] for it in rows}) > 1:
             yield f"one state at position {position} has several hashes"
     for row in f["patched"]:
-        if model.patches.get(row["position"]) != row["version"]:
+        if all(it.patches.get(row["position"]) != row["version"] for it in models.values()):
             yield f"{at(row)} confirmed version {row['version']} at position {row['position']}, which is no such patch"
     yield from direct(f, "P65")
 
 
 def true_outcomes(f: Facts) -> Iterator[str]:
     """P2, P9, P11 and P12 judge these calls too, as they do any event's."""
-    turns = set(model_of(f).turns)
+    turns = {turn for it in models_of(f).values() for turn in it.turns}
     answered = [it for it in f.receipts if it.get("is_move")]
     for call in answered:
         # Only a repeated call may come too late for its outcome.
@@ -117,47 +125,53 @@ def is_add(news: Row) -> bool:
 
 
 def may_lack(f: Facts, gap: Row) -> bool:
-    """Whether its peer has lost a disk or has skipped events."""
+    """Whether its peer has lost a disk or has skipped events, or the owner has given events up."""
     witnessed = (
         f.items[it["reading"]] for it in f["reading"] if (it["peer"], it["reader"]) == (gap["peer"], "witness")
     )
     has_skipped = any(it.get("reason") == "lost" for items in witnessed for it in items)
-    return has_skipped or bool(f.disk_faults(gap["peer"], 0, gap["t"]))
+    return (
+        has_skipped
+        or any(it["t0"] < gap["t"] for it in f.recoveries.values())
+        or bool(f.disk_faults(gap["peer"], 0, gap["t"]))
+    )
+
+
+def faults_of(model: Model, stretch: list[Row], is_first: bool) -> Iterator[str]:
+    """What keeps some news with no gap in it from being a part of the model's."""
+    told = [(it["count"], it["digest"]) for it in model.states[1:]]
+    places: dict[str, dict[Any, int]] = {
+        "told": {it: index for index, it in enumerate(told)},
+        "move": {it: index for index, it in enumerate(model.turns)},
+    }
+    last = dict.fromkeys(places, -1) if is_first else {}
+    for news in (it for it in stretch if it["type"] == "told" or is_add(it)):
+        kind, whom = news["type"], f"{at(news)} gave the exporter {news['reader']}"
+        said = tuple(news["value"]) if kind == "told" else (news["position"], news["value"][1], news["ok"])
+        if (index := places[kind].get(said)) is None:
+            yield f"{whom} news that never was: {said}"
+            continue
+        if index != last.get(kind, index - 1) + 1:
+            yield f"{whom} `{kind}` number {index} after number {last[kind]}"
+        last[kind] = index
 
 
 def whole_news(f: Facts) -> Iterator[str]:
-    model = model_of(f)
-    followers: dict[str, str] = {}
-    truth: dict[str, list[Any]] = {
-        "told": [[it["count"], it["digest"]] for it in model.states[1:]],
-        "move": model.turns,
-    }
-    places = {kind: {tuple(it): index for index, it in enumerate(whole)} for kind, whole in truth.items()}
+    models = models_of(f).values()
+    followers = defaultdict(set)
     for reader, rows in group(f["news"], "reader").items():
-        last, may_skip = {"told": -1, "move": -1}, set()
-        for news in rows:
-            kind = news["type"]
-            if kind == "gap":
-                may_skip = set(last)
-                if not may_lack(f, news):
-                    yield f"{at(news)} told the exporter {reader} of a gap, though it had all events and its disk"
-            elif kind == "told" or is_add(news):
-                said = tuple(news["value"]) if kind == "told" else (news["position"], news["value"][1], news["ok"])
-                index = places[kind].get(said)
-                if index is None:
-                    yield f"{at(news)} gave the exporter {reader} news that never was: {said}"
-                    continue
-                if index <= last[kind] or (index > last[kind] + 1 and kind not in may_skip):
-                    yield f"{at(news)} gave the exporter {reader} `{kind}` number {index} after number {last[kind]}"
-                last[kind] = index
-                may_skip.discard(kind)
-        for before, news in pairwise(rows):
-            if (
-                before["cursor"]
-                and news["cursor"]
-                and followers.setdefault(before["cursor"], news["cursor"]) != news["cursor"]
-            ):
-                yield f"{at(news)} gave {news['cursor']} after {before['cursor']}, and another peer other news"
+        for is_gap, stretch in ((key, list(it)) for key, it in groupby(rows, lambda it: it["type"] == "gap")):
+            if not is_gap:
+                yield from min((list(faults_of(it, stretch, stretch[0] is rows[0])) for it in models), key=len)
+                for before, news in pairwise(stretch):
+                    followers[before["cursor"]].add(news["cursor"])
+            elif not may_lack(f, stretch[0]):
+                yield f"{at(stretch[0])} told the exporter {reader} of a gap, though it had all events and its disk"
+        for cursor, repeats in group(rows, "cursor").items():
+            if cursor and len(repeats) > 1:
+                yield f"{at(repeats[1])} gave the exporter {reader} the cursor {cursor} twice"
+    for cursor in (it for it, later in followers.items() if len(later) > len(models)):
+        yield f"peers differ in the news that follows {cursor}"
     yield from direct(f, "P67")
 
 
@@ -216,7 +230,8 @@ def news_is_made_up(f: Facts, _: list[Row]) -> None:
 
 
 def a_gap_has_no_cause(f: Facts, rows: list[Row]) -> None:
-    rows.append(f["news"][0] | {"type": "gap", "cursor": None})
+    gap = f["news"][0] | {"type": "gap", "cursor": None}
+    rows.append(next(it for it in [gap] if not may_lack(f, it)))
 
 
 promise(65, "every daemon's game has the state that the stream leads to")(true_states)
