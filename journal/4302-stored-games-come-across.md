@@ -25,7 +25,7 @@ If moves follow the snapshot, the activation is refused, and the owner is told t
 
 A check before the peer starts cannot help a guest, whose log rightly runs past its own last snapshot. So a peer whose folder has had a game, but never one with a module, claims only version 2. It still follows a world that moves on. It claims the newest from its first start after the activation.
 
-ADVICE
+The whole way was then tried with real programs. The new daemon refused the activation and ran for 25 s. The earlier Node.js game opened the folder, waited a minute and made a move. The activation was then taken, with every move counted once.
 
 ## The first edition
 

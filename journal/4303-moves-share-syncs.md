@@ -17,4 +17,13 @@ After a failed sync, Linux may drop the pages and let the next sync succeed. So 
 
 ## Measurements
 
-SYNCS
+`strace` added 2 ms to every sync, the peer's too, while a session with 100,000 entries made 20,000 moves at 2,000 a second. These are single runs on a busy machine, and the first had one core where the others had three.
+
+| | Took | The screen's time for a move | Frames' p99 and longest |
+|---|---|---|---|
+| Before, in Node.js | 78.5 s | 3,924 µs | 67 s |
+| Node.js | 10.1 s | 55 µs | 8, 32 ms |
+| Rust | 10.1 s | 28 µs | 6, 7 ms |
+| Python; C# | 10.8 s; 10.4 s, with the check of the state | 76; 73 µs | 9, 18 ms; 11, 24 ms |
+
+The file is still written anew within a call, with two syncs, after each MiB of moves.
