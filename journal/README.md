@@ -812,3 +812,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
 - [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
+- [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found

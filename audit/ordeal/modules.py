@@ -25,6 +25,7 @@ class Table:
         self.w, self.version = w, 1
         self.told: dict[str, int] = {}
         """The last count that each exporter has had."""
+        self.had_gaps: set[str] = set()
 
     async def build(self) -> str:
         source, module = (self.w.folder / f"tally{self.version}.{it}" for it in ("js", "wasm"))
@@ -114,7 +115,9 @@ class Table:
         if "cursor" in news or news["type"] == "gap":
             fields = {name: news.get(name) for name in ("type", "cursor", "value", "position", "ok")}
             self.w.write("news", reader=reader, peer=peer, **fields)
-        if news["type"] == "told":
+        if news["type"] == "gap":
+            self.had_gaps.add(reader)
+        elif news["type"] == "told":
             self.told[reader] = news["value"][0]
         return news.get("cursor")
 
@@ -227,7 +230,7 @@ async def lost_patcher(w: World) -> None:
 async def overruled_game(w: World) -> None:
     """The owner recovers the small side of a cut. The other side plays on and is patched, and is then repaired."""
     table = Table(w)
-    peers = await table.open(4)
+    peers = (await table.open(4))[::-1]  # The owner's is the least busy, so its history is the shorter.
     owner, *rest = peers
     await table.patch(peers)
     await sleep(5)
@@ -236,8 +239,13 @@ async def overruled_game(w: World) -> None:
     await w.heal()
     await w.owe_state("P32", "the cut healed", rest, "diverged")
     await sleep(4)
+    w.clients.stop_load()
     await mend_overruled(w, owner, rest)
     await w.settle("P32", "the repairs")
+    is_told = await w.until(lambda: table.had_gaps >= {it.name for it in rest}, 30)
+    w.write("asked", promise="P67", what="exporters of given-up news are told in a quiet world", got=is_told, want=True)
+    for peer in peers:
+        w.clients.keep(table.play(peer, 10))
     await table.patch(peers)
     await sleep(20)
     await table.owe("the repairs")

@@ -104,6 +104,12 @@ fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
 
 /// Ann, and Bob, whose session has begun to repair his peer.
 fn overruled(world: &World) -> (Player, Player) {
+    let (ann, bob, _) = overruled_after(world);
+    (ann, bob)
+}
+
+/// The same, with the cursor of the last news that was given up.
+fn overruled_after(world: &World) -> (Player, Player, Cursor) {
     let go_on_alone = |player: &mut Player, coins| {
         let node = player.node().clone();
         until!(player => node.recover(&world.owner, &node.call_roll().wait().unwrap()).wait().is_ok());
@@ -117,13 +123,30 @@ fn overruled(world: &World) -> (Player, Player) {
     ann.crash();
     go_on_alone(&mut bob, 100..700);
     until!(bob => bob.node().status().sealed_snapshot.is_some());
+    let given_up = bob.game.cursor();
     bob.crash();
     let mut ann: Player = world.start("ann", None);
     go_on_alone(&mut ann, 2..3);
 
     let mut bob: Player = world.start("bob", Some(ann.node()));
     until!(ann, bob => bob.has_waited_for(Wait::Recovery));
-    (ann, bob)
+    (ann, bob, given_up)
+}
+
+/// Its cursor looks like one that this game has yet to reach.
+#[test]
+#[should_panic(expected = "it is not told")]
+fn known_issue_an_exporter_of_given_up_news_is_not_told_while_the_new_history_is_shorter() {
+    let world = World::new();
+    let (ann, _bob, given_up) = overruled_after(&world);
+    let node = ann.node().clone();
+    drop(ann);
+    let opening = Opening { after: Some(given_up), ..Opening::default() };
+    let ending = JsonSession::open(node, opening).and_then(|mut game| {
+        while game.next_timeout(std::time::Duration::from_secs(3))?.is_some() || !game.is_ready() {}
+        Ok(())
+    });
+    assert!(matches!(ending, Err(GameError::NewsLost(_))), "it is not told");
 }
 
 #[test]
