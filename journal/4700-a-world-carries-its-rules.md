@@ -22,7 +22,7 @@ That makes anything of up to 64 KiB a single request. Checkpoints, snapshots and
 
 ## Finding who has it
 
-Nobody announces anything. A peer asks three links every 100 ms for the first chunk, and fetches from those that answer. It serves each piece as soon as it has it, so the whole world finishes within a few seconds of the first peer.
+A peer asks three links every 100 ms for the first chunk, and fetches from those that answer. It serves each piece as soon as it has it, so the whole world finishes within a few seconds of the first peer.
 The cost is then the owner's uplink: its neighbours all want the same piece from it at once.
 
 These runs are simulated, in `skyreach` with its lines, loss and churn. A throwaway hook gave one peer 1.2 MB at second 5, and had all others ask. Each figure is one run, in seconds.
@@ -40,7 +40,13 @@ These runs are simulated, in `skyreach` with its lines, loss and churn. A throwa
 Twenty pieces at once could delay the stream on a narrow downlink, and gain little beside the other change. Among 1,000 peers the events' p99 was 707 ms with no patch and 710 ms with one, and no event was missed.
 With another seed the owner had 5 Mbit/s, and nobody had the module when the load ended 20 s later, in six runs with and without the limit. In two that were traced it sent about 40 KB/s, nearly half of it repeats.
 The likely cause is that a busy line gives history only an eighth. A longer run of that seed, which has another schedule, took 15 to 18 s.
-So patch a large, busy world from a good line. Naming a module some time before it takes effect would hide the whole wait, and was not built.
+So patch a large, busy world from a good line.
+
+## Spreading comes before activating
+
+At first the activation itself told peers to fetch. Among five real daemons, one confirmed a patch and was killed at once, and every game then waited for a module that no running peer had.
+Now the owner signs an offer of the hash, which each peer that lacks the module passes to its links. The activation is sent once most of a sample of 32 voters say that the module is on their disks. Followers do not count, since any number may lie.
+An event could have been the offer, but the confirmations would have been thousands of events, and a peer with no session would not have heard it. The games no longer wait while a module spreads, but for the slowest.
 
 ## What the liars found
 

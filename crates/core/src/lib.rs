@@ -188,11 +188,11 @@ pub use sync::trust::Roots;
 pub use types::Scheme;
 pub use types::pieces;
 pub use types::{
-    AccountProof, Amendment, Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
-    CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity,
-    KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE,
-    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, MAX_TOPIC_BYTES,
-    Manifest, Offer, ParseError, PeerId, Phase, Position, Post, Receipt, Refused, Revocation, Roll,
-    Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp,
-    Topic, Validity, VoteSecret, World,
+    AccountProof, Amendment, BlobOffer, Branch, Cause, Certificate, CheckpointId, Contact,
+    CouncilSettings, CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap,
+    HistoryId, Identity, KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES,
+    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
+    MAX_TOPIC_BYTES, Manifest, Offer, ParseError, PeerId, Phase, Position, Post, Receipt, Refused,
+    Revocation, Roll, Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket,
+    Time, Timestamp, Topic, Validity, VoteSecret, World,
 };

@@ -207,6 +207,7 @@ impl Coded for StartError {
 impl Coded for crate::ModuleError {
     fn code(&self) -> ErrorCode {
         match self {
+            Self::NotTheOwner => ErrorCode::BadRequest,
             Self::NotWebAssembly => ErrorCode::InvalidFile,
             Self::TooLarge => ErrorCode::TooLarge,
             Self::NotTheWorlds | Self::NeededToFound => ErrorCode::OtherRules,

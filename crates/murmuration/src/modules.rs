@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::pieces::MAX_BLOB_BYTES;
+use murmuration_core::{BlobOffer, Identity};
 
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::{ModuleStore, read_bounded};
@@ -15,6 +17,10 @@ use crate::node::State;
 use crate::snapshots::{ask, blocking};
 use crate::world::ticket::recertify_host;
 use crate::{FileError, Node, Options, Pending, StartError, Stopped, WORLD_FILE, World, WorldFile};
+
+const OFFER_EVERY: Duration = Duration::from_millis(250);
+/// A peer gives up on a module that was only offered after this long, since the owner may have gone with the only copy.
+const OFFER_LIFE: Duration = Duration::from_secs(600);
 
 /// The largest module of rules.
 pub const MAX_MODULE_BYTES: usize = MAX_BLOB_BYTES;
@@ -80,6 +86,9 @@ pub enum ModuleError {
     /// The peer was to found a world whose module it lacks, so that nobody could ever play.
     #[error("this world names a module that its founder must have; give that file as `game`")]
     NeededToFound,
+    /// It was to be spread with another key than the owner's.
+    #[error("that key is not the owner's of this world")]
+    NotTheOwner,
     /// Its file cannot be read or written.
     #[error(transparent)]
     File(#[from] FileError),
@@ -155,6 +164,26 @@ impl Node {
         answer
     }
 
+    /// Has every peer fetch a module that this one [keeps](Self::keep_module), given the key of the world's owner.
+    ///
+    /// It answers once most voters have it on their disks, or in a large world most of a sample of 32. Until then, or
+    /// until the answer is dropped, it keeps asking. Spread one module at a time.
+    pub fn spread_module(
+        &self,
+        owner: &Identity,
+        hash: [u8; 32],
+    ) -> Pending<Result<(), ModuleError>> {
+        let (mut reply, answer) = Pending::new(Err(self.state.why_stopped().into()));
+        let (state, offer) = (self.state.clone(), BlobOffer::sign(self.world(), owner, hash));
+        self.state.runtime.spawn(async move {
+            tokio::select! {
+                outcome = spread(&state, offer) => drop(reply.send(outcome)),
+                () = reply.closed() => {}
+            }
+        });
+        answer
+    }
+
     /// The module with this hash, from the disk or else from any peers that have it. It is then stored and served.
     ///
     /// The search goes on until it succeeds or the answer is dropped. Ask only for a hash that the world's founding or
@@ -194,4 +223,16 @@ async fn fetch(state: &Arc<State>, hash: [u8; 32]) -> Result<Bytes, Stopped> {
         tracing::warn!(%error, "a fetched module was not kept");
     }
     Ok(module)
+}
+
+async fn spread(state: &State, offer: BlobOffer) -> Result<(), ModuleError> {
+    offer.is_authentic(&state.world_file.world).then_some(()).ok_or(ModuleError::NotTheOwner)?;
+    while !ask(state, |reply| Order::SpreadModule(offer.into(), reply)).await? {
+        tokio::time::sleep(OFFER_EVERY).await;
+    }
+    Ok(())
+}
+
+pub(crate) async fn fetch_offered(state: Arc<State>, hash: [u8; 32]) {
+    _ = tokio::time::timeout(OFFER_LIFE, fetch(&state, hash)).await;
 }

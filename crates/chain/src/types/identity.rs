@@ -3,7 +3,6 @@
 //! Votes are counted, so identities must be scarce. A world can therefore require each key to be
 //! certified. [`Gate`](crate::gate::Gate) has the rules for honouring these.
 
-use std::ops::Add;
 use std::time::Duration;
 
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
@@ -12,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::account::AccountProof;
 use crate::types::bls::VoteSecret;
 use crate::types::codec::{Hash, ParseError, from_text, pack, to_text, unpack};
+use crate::types::date::Date;
 use crate::types::key::{PeerId, Signature};
 use crate::types::world::World;
 
@@ -71,17 +71,6 @@ impl std::fmt::Debug for Identity {
 
 /// The longest that a certificate lasts, so that a revocation need not be remembered for ever.
 pub const MAX_CERTIFICATE_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
-
-/// Milliseconds since 1970, by a wall clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Date(pub u64);
-
-impl Add<Duration> for Date {
-    type Output = Self;
-    fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
-    }
-}
 
 /// When a certificate holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

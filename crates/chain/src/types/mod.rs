@@ -2,10 +2,12 @@
 
 mod account;
 mod batch;
+mod blob_offer;
 pub mod bls;
 mod cause;
 pub mod codec;
 mod contact;
+mod date;
 mod event;
 mod identity;
 mod key;
@@ -25,13 +27,15 @@ mod world;
 
 pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
 pub(crate) use self::batch::all_signed;
+pub use self::blob_offer::BlobOffer;
 pub(crate) use self::bls::OwnVotes;
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
+pub use self::date::Date;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
-pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
+pub use self::identity::{Certificate, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
 pub use self::key::{PeerId, Signature};
 pub use self::mark::Mark;
 pub use self::post::{MAX_TOPIC_BYTES, Post, Topic};

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::codec::{Hash, pack};
-use crate::types::identity::{Date, Identity};
+use crate::types::date::Date;
+use crate::types::identity::Identity;
 use crate::types::key::{PeerId, Signature};
 use crate::types::world::{CouncilSettings, World};
 

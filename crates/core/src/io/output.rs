@@ -46,6 +46,9 @@ pub enum Output {
     ReadBlob(Ticket, BlobName, u16),
     /// The answer to `fetch_blob`: the hash, and the bytes that have it.
     Blob(Hash, Bytes),
+    /// A peer has shown the owner's offer of a blob. If that is on the disk, call `confirm_blob`. Otherwise, unless it is
+    /// being fetched, call `pass_on_offer` and fetch it.
+    BlobOffered(PeerId, Box<crate::types::BlobOffer>),
     /// The peer has left the world, and may be dropped.
     Left {
         /// No council will ever count its vote key again. Erase the key, so that whoever steals

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 
 use super::Peer;
-use crate::types::{Hash, Ticket, Time};
+use crate::sync::offers::Offers;
+use crate::types::{BlobOffer, Hash, PeerId, Ticket, Time};
+use crate::wire::Message;
 
 impl Peer {
     /// Fetches a blob from any peers that have it. The answer is one [`Output::Blob`](crate::Output::Blob), and
@@ -17,6 +19,26 @@ impl Peer {
     /// Ends the search for a blob. The last search that was ended resumes if its blob is asked for again.
     pub fn give_up_blob(&mut self, hash: Hash) {
         self.blobs.give_up(hash);
+    }
+
+    /// Offers the world a blob that the driver holds, and says whether most of a sample of the voters have it on their
+    /// disks. Call it a few times a second until they have, for one blob at a time.
+    pub fn spread_blob(&mut self, now: Time, offer: BlobOffer) -> bool {
+        self.wake(now);
+        self.cx.tick_soon();
+        self.replica.as_ref().is_some_and(|it| self.offers.spread(&mut self.cx, it.ledger(), offer))
+    }
+
+    /// Shows its links an offer that is news to the driver.
+    pub fn pass_on_offer(&mut self, offer: BlobOffer) {
+        Offers::pass_on(&mut self.cx, offer);
+        self.cx.tick_soon();
+    }
+
+    /// Tells a peer that the blob which it has offered is on the disk.
+    pub fn confirm_blob(&mut self, to: PeerId, hash: Hash) {
+        self.cx.net.send_message(to, None, Message::HoldsBlob(hash));
+        self.cx.tick_soon();
     }
 
     /// Answers an [`Output::ReadBlob`](crate::Output::ReadBlob), with the part if the driver holds the blob.

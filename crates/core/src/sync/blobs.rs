@@ -1,6 +1,6 @@
 //! Fetching blobs, such as a module of rules, by their hashes.
 //!
-//! Nobody announces a blob. A peer that wants one keeps asking a few of its links for the first chunk, and fetches
+//! A peer that wants one keeps asking a few of its links for the first chunk, and fetches
 //! from those that send it. It serves each piece as soon as it has that, so a patch spreads along the links as an
 //! epidemic does, and the owner sends it only to its own neighbours.
 

@@ -22,6 +22,7 @@ mod descents;
 mod download;
 mod fellows;
 pub(crate) mod fetch;
+pub(crate) mod offers;
 mod quiet;
 mod rounds;
 mod rule;

@@ -125,6 +125,13 @@ fn of_topics() -> Vec<Message> {
     ]
 }
 
+fn of_blobs() -> Vec<Message> {
+    use murmuration_core::{BlobOffer, Identity, World};
+    let offer =
+        BlobOffer::sign(&World::new(PeerId([1; 32])), &Identity::from_secret([2; 32]), [8; 32]);
+    vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32])]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -156,7 +163,8 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
 
 #[test]
 fn each_frame_has_the_bytes_that_are_listed_for_it() {
-    let messages = [of_the_vote(), of_catching_up(), of_the_roster(), of_topics()].concat();
+    let messages =
+        [of_the_vote(), of_catching_up(), of_the_roster(), of_topics(), of_blobs()].concat();
     let mut listing = String::new();
     for frame in packed_by_hand().into_iter().chain(messages.into_iter().map(Frame::Message)) {
         let mut bytes = Vec::new();

@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use murmuration_core::BlobOffer;
 use murmuration_core::pieces::BlobIndex;
 use murmuration_core::wire::{Frame, Message, Object};
 
-use crate::village::Village;
+use crate::village::{Village, identity};
 
 const MODULE_BYTES: usize = 1_200_000;
 
@@ -36,6 +37,18 @@ impl Village {
             |it: usize| matches!(&self.houses[it].blobs[..], [(_, it)] if it == blob);
         assert!(tenths.is_some() && peers.clone().all(has_only_that));
         f64::from(tenths.unwrap()) / 10.0
+    }
+
+    /// Has a peer offer a blob for up to 10 s. Returns whether it was told that enough hold it.
+    fn spreads(&mut self, peer: usize, offer: BlobOffer) -> bool {
+        (0..40).any(|_| {
+            self.run(0.25);
+            self.with(peer, |peer, now| peer.spread_blob(now, offer))
+        })
+    }
+
+    fn holders(&self) -> usize {
+        self.houses.iter().filter(|it| !it.blobs.is_empty()).count()
     }
 
     /// Counts the bytes of blobs that each peer sends from now on.
@@ -72,7 +85,7 @@ fn a_blob_that_one_peer_of_a_town_holds_is_found_by_one_that_is_no_neighbour() {
     let mut town = Village::on_strong_lines(100, 1, |_| {});
     town.settle();
     let links = town.with(99, |peer, now| peer.status(now).links);
-    let is_linked = |it| links.iter().any(|link| link.peer == crate::village::identity(it).id());
+    let is_linked = |it| links.iter().any(|link| link.peer == identity(it).id());
     let holders = Vec::from_iter((0..99).filter(|&it| !is_linked(it)).step_by(4));
     let (hash, blob) = town.give_blob(&holders, 5000);
     town.ask_for_blob([99], hash);
@@ -178,4 +191,30 @@ fn peers_that_order_a_blob_without_end_do_not_keep_it_from_another() {
         }
     }
     panic!("it never came");
+}
+
+#[test]
+fn an_offered_blob_counts_as_spread_only_once_most_voters_hold_it() {
+    let mut village = Village::with_settings(8, |it| it.followers.extend(5..8));
+    let hash = village.give_blob(&[7], 300_000).0;
+    let offer = BlobOffer::sign(&village.world, &identity(255), hash);
+    village.censor = Some(Box::new(|_, to, datagram| {
+        let is_chunk = |it| matches!(it, Frame::Message(Message::Chunk(_)));
+        to < 3 && Frame::parse(datagram).flatten().any(is_chunk)
+    }));
+    assert!(!village.spreads(7, offer) && village.holders() == 5);
+    village.censor = None;
+    assert!(village.spreads(7, offer) && village.holders() > 5);
+}
+
+#[test]
+fn the_owners_offer_reaches_a_whole_town_and_nobody_elses_reaches_anyone() {
+    let mut town = Village::on_strong_lines(100, 1, |_| {});
+    town.settle();
+    let (hash, blob) = town.give_blob(&[0], 100_000);
+    assert!(!town.spreads(0, BlobOffer::sign(&town.world, &identity(0), hash)));
+    assert!(town.houses.iter().all(|it| it.offered.is_empty()));
+    assert!(town.spreads(0, BlobOffer::sign(&town.world, &identity(255), hash)));
+    town.cut_power(0);
+    town.await_blob(1..100, &blob);
 }

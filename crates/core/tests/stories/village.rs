@@ -50,6 +50,7 @@ pub struct House {
     pub fetched: Vec<Option<Snapshot>>,
     /// The blobs that it was given or has fetched.
     pub blobs: Vec<(BlobIndex, Bytes)>,
+    pub offered: BTreeSet<[u8; 32]>,
     pub left: bool,
     /// It was told to erase its vote key as it left.
     pub off_roster: bool,
@@ -511,6 +512,15 @@ impl Village {
                     house.peer.as_mut().expect("it runs").handle_blob_read(now, ticket, part);
                 }
                 Output::Blob(_, it) => house.blobs.push((BlobIndex::of(&it).expect("it fits"), it)),
+                Output::BlobOffered(from, offer) => {
+                    let peer = house.peer.as_mut().expect("it runs");
+                    if house.blobs.iter().any(|it| it.0.hash() == offer.hash) {
+                        peer.confirm_blob(from, offer.hash);
+                    } else if house.offered.insert(offer.hash) {
+                        peer.pass_on_offer(*offer);
+                        peer.fetch_blob(now, offer.hash);
+                    }
+                }
                 Output::Left { off_roster } => {
                     house.watermark = house.peer.as_ref().map(Peer::watermark);
                     (house.peer, house.left, house.off_roster) = (None, true, off_roster);

@@ -87,6 +87,11 @@ pub(crate) trait Link {
 
     // Only a member has the rest.
 
+    /// Begins to spread one of its modules, or says that the world would keep that without this peer.
+    fn has_spread(&mut self, _owner: &murmuration_chain::types::Identity, _id: ModuleId) -> bool {
+        true
+    }
+
     /// Makes sure that the outbox is that of this world and topic, which may be the game's default.
     fn enter(&mut self, _topic: Option<&Topic>, _is_default: bool) -> Result<(), GameError> {
         Ok(())

@@ -164,9 +164,12 @@ impl Engine {
     }
 
     pub(super) fn send_patch(&mut self, link: &mut dyn Link) {
-        if let Some(Patching { signed: Some(signed), .. }) = self.patches.front_mut()
-            && !std::mem::replace(&mut signed.is_sent, true)
+        // Otherwise this peer's crash would leave every game waiting for the module.
+        if let Some(Patching { signed: Some(signed), order }) = self.patches.front_mut()
+            && !signed.is_sent
+            && link.has_spread(&order.owner, ModuleId(signed.terms.module))
         {
+            signed.is_sent = true;
             link.publish(signed.events.iter().map(|it| (UNNUMBERED, it.clone())).collect());
         }
     }

@@ -56,6 +56,7 @@ pub(super) struct Member {
     /// What the game has yet to hear of.
     trouble: Option<Stopped>,
     module: Option<(ModuleId, Pending<Result<Bytes, Stopped>>)>,
+    spreading: Option<(ModuleId, Pending<Result<(), murmuration::ModuleError>>)>,
     calls: VecDeque<(u64, Pending<Result<Receipt, PublishError>>)>,
     pause: Option<Delay>,
     saver: Saver,
@@ -138,6 +139,7 @@ impl Member {
             goal: Ok(Position(u64::MAX)),
             trouble: None,
             module: None,
+            spreading: None,
             calls: VecDeque::new(),
             pause: None,
             saver: Saver::default(),
@@ -343,6 +345,14 @@ impl Link for Member {
 
     fn has_caught_up(&self, position: Position, _: bool) -> bool {
         self.goal.as_ref().is_ok_and(|goal| *goal <= position)
+    }
+
+    fn has_spread(&mut self, owner: &murmuration_chain::types::Identity, id: ModuleId) -> bool {
+        self.spreading.take_if(|it| it.0 != id);
+        let begin = || (id, self.node.spread_module(owner, id.0));
+        let outcome = self.spreading.get_or_insert_with(begin).1.try_take();
+        self.spreading.take_if(|_| outcome.is_some());
+        outcome.is_some_and(|it| it.is_ok())
     }
 
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError> {

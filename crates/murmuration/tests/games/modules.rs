@@ -189,3 +189,14 @@ fn a_repair_keeps_the_modules() {
     repair(&game.dir.path().join("bob")).unwrap().unwrap();
     assert!(stored_module(&game.dir.path().join("bob"), hash).unwrap() == Some(bytes));
 }
+
+#[test]
+fn a_module_that_has_been_spread_is_on_the_other_voters_disk() {
+    let (game, (bytes, hash)) = (Game::new(20), module(1));
+    let (ann, _bob) = game.two();
+    answer(ann.keep_module(bytes.clone())).unwrap();
+    let refusal = answer(ann.spread_module(&Identity::from_secret([7; 32]), hash));
+    assert!(matches!(refusal, Err(ModuleError::NotTheOwner)));
+    answer(ann.spread_module(&game.owner.identity(), hash)).unwrap();
+    assert!(stored_module(&game.dir.path().join("bob"), hash).unwrap() == Some(bytes));
+}
