@@ -27,7 +27,7 @@ With the whole state in one entry it took 633 µs at 100 entries. Proxies would 
 Instead the state and each table are one exotic class in C, which reads an entry when it is first touched. When the rule ends, each entry that
 was parsed is encoded again and compared with its text. No write barrier is needed, and aliases behave as in plain JavaScript.
 
-These are from `crates/script/examples/rule_time.rs` and a scratch test, in wasmtime, on one core of a busy machine. Steps are exact, and times are single runs.
+These are from a forerunner of `crates/game/examples/rule.rs` and a scratch test, in wasmtime, on one core of a busy machine. Steps are exact, and times are single runs.
 
 | | QuickJS's JSON parser | Ours, with strings scanned eight bytes at a time |
 |---|---|---|

@@ -27,6 +27,12 @@ fn copy(from: &Path, to: &Path) {
     }
 }
 
+fn stored(case: &str) -> Rc<TempDir> {
+    let dir = TempDir::new().unwrap();
+    copy(&here().join("tests/stored").join(case), dir.path());
+    dir.into()
+}
+
 /// `market.js`, with some text replaced.
 fn market(edits: &[(&str, &str)]) -> Vec<u8> {
     let (dir, source) = (TempDir::new().unwrap(), include_str!("market.js").to_owned());
@@ -52,9 +58,7 @@ fn options(dir: &Path, name: &str) -> Options {
 
 impl Host {
     fn of(case: &str) -> Self {
-        let dir = TempDir::new().unwrap();
-        copy(&here().join("tests/stored").join(case), dir.path());
-        Self::start(dir.into(), Opening::default())
+        Self::start(stored(case), Opening::default())
     }
 
     fn start(dir: Rc<TempDir>, opening: Opening) -> Self {
@@ -264,6 +268,19 @@ fn moves_after_the_snapshot_are_played_on_a_module_only_if_the_owner_asks() {
     assert_eq!(host.activate(market(&[]), true), Outcome::Taken);
     host.until(|it| it.game.unsettled() == 0);
     assert_eq!((&host.state()["land"]["3"], &host.state()["counted"]), (&json!("Ann"), &json!(2)));
+}
+
+#[test]
+fn a_daemon_goes_on_from_the_snapshot_that_the_refusals_advice_brings() {
+    let mut host =
+        Host::start(stored("advised"), Opening { is_daemon: true, ..Opening::default() });
+    assert_eq!(host.activate(market(&[]), false), Outcome::Taken);
+    host.until(|it| it.game.is_ready());
+    let land = json!({"1": "Ann", "3": "Ann", "10": "Ann"});
+    assert_eq!(
+        host.state(),
+        json!({"bids": {"Ann": 42}, "counted": 2, "expired": [2], "land": land})
+    );
 }
 
 /// The refusal's advice is to run the earlier release again, which knows no later ledger than the second.

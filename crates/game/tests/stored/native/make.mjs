@@ -146,6 +146,18 @@ const cases = {
     await host.tell("play claim 3");
     await finish(name, cwd, host);
   },
+  // The same, after the refusal's advice.
+  async advised(name) {
+    const cwd = found(name, true);
+    const first = start(cwd, NODE);
+    await story(first);
+    await first.tell("play claim 3", "unsent count").then(first.stop);
+    const host = start(cwd, NODE);
+    await sleep(61_000);
+    await host.tell("play claim 3");
+    await sleep(2500);
+    await finish(name, cwd, host, []);
+  },
 };
 
 const names = process.argv.length > 2 ? process.argv.slice(2) : Object.keys(cases);
