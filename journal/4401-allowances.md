@@ -18,6 +18,9 @@ Heavier moves also have their account's credit, which a new key lacks. A move th
 
 **The rates.** A step usually takes 0.1 to 0.3 ns, and up to 1.4 in a rule that is all copies and calls of the host. So 700 million a second is a fifth of a core, and at worst one. A module that is written to miss the cache at each load takes 13 ns a step, but only the owner can write that.
 
+**On real peers,** on a busy machine, one key published 500 endless moves a second at a host with JavaScript rules. The host's own cheap moves took 102 ms at the median, against 101 before, and both peers together used 0.18 of a core. With no cheater, 20,000 moves made at once were all taken in 4.4 s.
+But a move of about 8 million steps waited 8.3 s for its credit, since that one key kept the common pool empty. So a key whose move was cut short now rests for up to 2 s, in which the pool refills. That was tested only without a network, and a cheater who paces its moves gets round it.
+
 **What is left.**
 
 - A cheater with hundreds of aged keys can keep both pools low, and so hold back moves and timers of over 140,000 steps. No rule can tell its keys from players'.

@@ -61,6 +61,11 @@ impl Offer {
         self.common + self.second.1
     }
 
+    /// How long a key rests whose move has wasted these steps.
+    pub fn rest_ms(self) -> u64 {
+        (self.steps() / CREDIT_RATE).min(FULL_AFTER_MS)
+    }
+
     /// Whether a rule that runs out of these steps would have failed anyway.
     pub fn is_whole(self) -> bool {
         self.steps() == WHOLE

@@ -40,6 +40,8 @@ pub(crate) struct Player {
     pub since_ms: u64,
     /// Whether the rules have seen it join.
     pub has_joined: bool,
+    /// Its moves are put off until then.
+    pub rests_until_ms: u64,
     pub turns: Turns,
 }
 

@@ -212,12 +212,7 @@ impl Replica {
         }
         let outcome = match body {
             Body::Move(json) => {
-                let ran = match stage.world.presence && !player.has_joined {
-                    true => None,
-                    false => {
-                        self.run(stage, Rule::Move(&json), (Some(id), Some(id)), Grant::Offered(0))?
-                    }
-                };
+                let ran = self.try_move(stage, (id, &mut player), &json)?;
                 if let (None, Some(turn)) = (&ran, turn) {
                     stage.notes.push(Note::Deferred(id, turn.number));
                     return Ok(());
@@ -236,6 +231,26 @@ impl Replica {
             self.record.put_player(id, &player);
         }
         Ok(())
+    }
+
+    /// Runs a move, unless it must be put off. A key whose move was cut short then rests, so that the pool can refill.
+    fn try_move(
+        &mut self,
+        stage: &mut Stage,
+        (id, player): (PeerId, &mut Player),
+        json: &[u8],
+    ) -> Result<Option<Ran>, Halt> {
+        if self.head.time_ms < player.rests_until_ms || (stage.world.presence && !player.has_joined)
+        {
+            return Ok(None);
+        }
+        let rest_ms = self.offer(Some(id)).rest_ms();
+        let ran = self.run(stage, Rule::Move(json), (Some(id), Some(id)), Grant::Offered(0))?;
+        if ran.is_none() {
+            player.rests_until_ms = self.head.time_ms.saturating_add(rest_ms);
+            self.record.put_player(id, player);
+        }
+        Ok(ran)
     }
 
     /// Tells of a move, and returns the outcome to store.

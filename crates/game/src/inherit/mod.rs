@@ -110,7 +110,7 @@ fn fill(mut replica: Replica, bytes: &[u8], manifest: &Manifest) -> Result<Heir,
             Some(runs) => turns.runs = runs,
             None => turns.forget_runs(),
         }
-        record.put_player(id, &Player { since_ms: 0, has_joined: true, turns });
+        record.put_player(id, &Player { has_joined: true, turns, ..Player::default() });
     }
     old.accounts.iter().for_each(|(player, name)| record.put_name(*player, Some(name)));
     more.standings.into_iter().for_each(|(player, it)| record.put_standing(player, it));

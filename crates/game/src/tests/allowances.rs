@@ -154,3 +154,13 @@ fn others_moves_that_are_not_final_take_bounded_steps() {
     assert_eq!(read(&guess.state, &["done"]), 1);
     assert!(crate::library::STEPS_RUN.get() - before <= 52_000_000);
 }
+
+#[test]
+fn one_key_that_floods_the_world_with_endless_moves_leaves_room_for_heavy_ones() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    for round in 1..=40 {
+        (0..50).for_each(|_| it.apply(cheater(0), 100 * round, r#"["work",-1]"#.into()));
+        it.apply(cheater(round as u32), 100 * round, r#"["work",10000]"#.into());
+    }
+    assert!(it.read(&["done"]).as_u64() >= Some(30), "only {} were taken", it.read(&["done"]));
+}

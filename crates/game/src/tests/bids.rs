@@ -173,7 +173,7 @@ fn the_records_bytes_are_pinned() {
     }
     assert!(room.0.snapshot().starts_with(b"murmuration rules 1\n\x04\0\0"));
     let record = room.0.record().0.encode();
-    assert_eq!((record.len(), crc32fast::hash(&record)), (807, 169_574_357));
+    assert_eq!((record.len(), crc32fast::hash(&record)), (808, 3_111_592_155));
 }
 
 /// A key shows a proof that an earlier release made, beside a certificate of this date. Returns whether it has that account.
