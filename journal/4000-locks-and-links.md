@@ -15,3 +15,5 @@ And a `--counter-file` that was a symbolic link became a plain file on the peer'
 **Fix.** A process takes the directory, `lock` and `.writer`, and any that is held refuses it. A start, `repair`, `log verify` and `doctor` share that code. Whatever replaces a file first follows its links, even to a file that is not there yet.
 
 **What is left.** A share that passes on no locks, such as NFS with `nolock`, protects nothing. Real NFS and SMB were not run.
+
+**Later.** [4850](4850-a-share-with-no-locks.md) takes this further.

@@ -3,11 +3,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use murmuration_core::{Certificate, Identity, PeerId, Position, Record, VoteSecret, World};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::disk::claim::Claim;
 use crate::disk::folder_lock::FolderLock;
 use crate::disk::secret_file::{
     if_present, is_present, read_key, sync_dir, write_key, write_whole,
@@ -37,6 +39,7 @@ pub(crate) struct DataDir {
     stamps: Option<Stamps>,
     /// The position of the world's newest, once the peer runs.
     pub sealed_snapshot: Option<Position>,
+    claim: Option<Arc<Claim>>,
     _lock: FolderLock,
 }
 
@@ -44,7 +47,7 @@ impl DataDir {
     /// Locks the directory, creating it if need be.
     pub fn open(path: &Path) -> Result<Self, StartError> {
         create_private_dir(&path.join("log"))?;
-        Self::lock(path, true)
+        Self::lock(path, true)?.claimed()
     }
 
     /// Locks the directory of a peer that has run.
@@ -52,6 +55,12 @@ impl DataDir {
         let log_dir = path.join("log");
         fs::read_dir(&log_dir).map_err(FileError::at(&log_dir))?;
         Self::lock(path, false)
+    }
+
+    /// The same directory, whose log this process is to write.
+    pub fn claimed(mut self) -> Result<Self, StartError> {
+        self.claim = Some(Arc::new(Claim::take(&self.path)?));
+        Ok(self)
     }
 
     pub fn path(&self) -> &Path {
@@ -90,7 +99,8 @@ impl DataDir {
 
     fn lock(path: &Path, runs_peer: bool) -> Result<Self, StartError> {
         let lock = FolderLock::take(path, runs_peer)?;
-        Ok(Self { path: path.to_owned(), stamps: None, sealed_snapshot: None, _lock: lock })
+        let (stamps, sealed_snapshot, claim) = Default::default();
+        Ok(Self { path: path.to_owned(), stamps, sealed_snapshot, claim, _lock: lock })
     }
 
     /// Opens the log on `disk`, which is [`Self::files`] or wraps it.
@@ -276,7 +286,7 @@ impl DataDir {
 
     /// The log's files.
     pub fn files(&self) -> Files {
-        Files::new(self.path.join("log"))
+        Files::new(self.path.join("log")).under(self.claim.clone())
     }
 }
 

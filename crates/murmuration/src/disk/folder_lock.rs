@@ -24,13 +24,18 @@ pub(crate) struct FolderLock {
 impl FolderLock {
     /// A process that does not run a peer makes no file on Unix, since the folder may be read-only or another user's.
     pub fn take(folder: &Path, runs_peer: bool) -> Result<Self, StartError> {
-        let itself = cfg!(unix).then(|| (folder.to_owned(), File::open(folder).map(Some)));
+        // A copy of a folder whose `log` is a link has the same log.
+        let folders = [folder.to_owned(), folder.join("log")].into_iter().filter(|_| cfg!(unix));
+        let folders = folders.map(|path| {
+            let file = if_present(File::open(&path));
+            (path, file)
+        });
         let files = FILES.iter().map(|name| folder.join(name)).map(|path| {
             let file = open(&path, runs_peer || !cfg!(unix));
             (path, file)
         });
         let mut locks = Vec::new();
-        for (path, file) in itself.into_iter().chain(files) {
+        for (path, file) in folders.chain(files) {
             let Some(file) = file.map_err(FileError::at(&path))? else { continue };
             match lock(&file) {
                 Ok(()) => locks.push((Held::new(&file), file)),
@@ -83,5 +88,16 @@ mod tests {
         assert!(is_refused(true) && is_refused(false));
         drop(held);
         FolderLock::take(second.path(), true).unwrap();
+    }
+
+    #[test]
+    fn a_second_folder_whose_link_leads_to_the_same_log_is_refused() {
+        let [first, second, log] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        for folder in [&first, &second] {
+            std::os::unix::fs::symlink(&log, folder.path().join("log")).unwrap();
+        }
+        let _held = FolderLock::take(first.path(), true).unwrap();
+        let second = FolderLock::take(second.path(), true);
+        assert!(matches!(second, Err(StartError::DirectoryInUse(_))));
     }
 }

@@ -1,5 +1,6 @@
 //! The data directory, apart from the [log](crate::log).
 
+pub(crate) mod claim;
 pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
 pub(crate) mod folder_lock;

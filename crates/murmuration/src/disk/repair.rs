@@ -43,7 +43,7 @@ struct Plan {
 ///
 /// It returns `None`, and changes nothing, unless the peer has heard that its history was given up.
 pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
-    let dir = DataDir::existing(data_dir)?;
+    let dir = DataDir::existing(data_dir)?.claimed()?;
     if !is_unfinished(&dir)? {
         let (mut log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
         let Some((branch, notes)) = rewind(&recovered) else { return Ok(None) };

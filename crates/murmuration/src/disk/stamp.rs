@@ -171,7 +171,6 @@ impl Stamps {
         let (stamp, renewed) = (Stamp { is_counted: counter.is_some(), ..stamp }, Instant::now());
         let paths = counter.map(Path::to_owned).into_iter().chain([dir.join(STAMP)]);
         let files = paths.map(|path| {
-            let path = link_target(&path).map_err(FileError::at(&path))?;
             let mut open = Open { path, file: None, identity: None };
             open.replace(stamp).map_err(FileError::at(&open.path)).map(|()| open)
         });
@@ -212,7 +211,9 @@ impl Open {
             return Err(io::Error::other("it was replaced while the peer ran"));
         }
         self.file = None;
-        let draft = self.path.with_added_extension("new");
+        // A link may have been changed, and the next start will follow it.
+        let path = link_target(&self.path)?;
+        let draft = path.with_added_extension("new");
         // A draft that a crash left may be in a backup, with this identity in it.
         if_present(fs::remove_file(&draft))?;
         let mut file = File::create(&draft)?;
@@ -221,13 +222,13 @@ impl Open {
             overwrite(file, stamp, identity).and_then(|()| file.sync_all()).map(|()| identity)
         };
         let drafted = fill(&mut file)?;
-        fs::rename(&draft, &self.path)?;
+        fs::rename(&draft, &path)?;
         self.identity = Some(drafted);
         // On FAT, renaming a file can change its index.
         if cfg!(windows) {
             self.identity = Some(fill(&mut file)?);
         }
-        sync_dir(&Path::new(".").join(&self.path).with_file_name("."))?;
+        sync_dir(&Path::new(".").join(&path).with_file_name("."))?;
         self.file = Some(file);
         Ok(())
     }
@@ -366,6 +367,12 @@ mod tests {
         stamps.advance(at(1, 90)).unwrap();
         assert!(link.is_symlink());
         assert_eq!(read(&counter).unwrap().flatten().unwrap().0.progress, at(1, 90));
+
+        let moved = volume.path().join("moved");
+        fs::remove_file(&link).and_then(|()| std::os::unix::fs::symlink(&moved, &link)).unwrap();
+        stamps.renewed -= RENEW_EVERY;
+        stamps.advance(at(1, 99)).unwrap();
+        assert_eq!(read(&moved).unwrap().flatten().unwrap().0.progress, at(1, 99));
     }
 
     #[test]
