@@ -5,3 +5,5 @@ It now needs `--certified`, `--voters` or `--friends`. Scripts must add one, or 
 
 **A file from before the founding** names no founder, so a newcomer believed whatever its only contact said ([213](213-a-made-up-world.md)). It now waits as `lone_contact`, and reads its file again five times a second.
 The first cure refused the start. That broke the demo, whose peers share a file and start at once, and hid the better error for a file of another world. The lab's swarms write a file on each machine, so those name the founder.
+
+**Later.** [4851](4851-places-gaps-and-early-files.md) takes this further.

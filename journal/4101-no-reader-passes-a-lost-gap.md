@@ -18,3 +18,5 @@ Beside a session the stream goes on, since the session loads the snapshot and th
 **What is left.** A reader that resumes at the bare position `through` has said that it has those events, as after a snapshot.
 
 **Tests.** [`daemon/gaps.rs`](../crates/cli/tests/daemon/gaps.rs), `no_read_passes_a_lost_gap_until_gaps_are_allowed`, the client's story of a gap, and one in each package.
+
+**Later.** [4851](4851-places-gaps-and-early-files.md) takes this further.

@@ -18,3 +18,5 @@ If the new history reaches that time with no event, the wake-up is true of it to
 **Bare positions** ([1024](1024-one-opaque-place.md)) stay, and mean the history of the peer that is asked. Refusing them would break `after=15` in every script, and the packages, examples and manual resume by place.
 
 **Tests.** `a_reader_that_changes_peers_is_told_that_its_wake_up_was_given_up`, `a_time_has_a_place_which_no_earlier_event_can_follow`, and `a_link_of_an_earlier_release_leads_into_no_fork_of_a_recovered_world`.
+
+**Later.** [4851](4851-places-gaps-and-early-files.md) takes this further.

@@ -800,3 +800,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
 - [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
+- [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
+- [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files

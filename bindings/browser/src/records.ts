@@ -30,7 +30,8 @@ export class InDatabase implements Records {
       const [stamp, text] = [Number(shelf.get(`stamp:${name}`)), shelf.get(name)];
       const old = copied >= stamp ? copy : text;
       if (old) {
-        store.put(old, [name, 0, ""]);
+        // A tab of such a release may store again later, without the moves that are taken here.
+        store.put(old, [name, 0, Math.max(copied, stamp)]);
         // The stamp stays, since a crash can bring back what `localStorage` had.
         store.put([Math.max(copied, stamp), ""], name);
       }

@@ -104,6 +104,47 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     }
   });
 
+  it("an earlier release's tab that stores anew takes no move that was taken over before", async () => {
+    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    await play(page, printed.link);
+    const [[name]] = (await inDatabase(page, (store) => store.getAllKeys())).filter(Array.isArray);
+    await inDatabase(await chromium.load(page), (store) => void store.delete(IDBKeyRange.lowerBound([])));
+    for (const copy of [[5, OLD.three], [6, OLD.one]]) {
+      await inDatabase(page, (store, it) => void store.put(...it), [copy, name]);
+      // A client with no session takes the outbox over, and makes none of its moves.
+      await page.evaluate(async (link) => void (await m.Client.join(link)).close(), printed.link);
+    }
+    assert.deepEqual(await play(await chromium.load(page), printed.link), ["one", "two", "three"]);
+  });
+
+  it("a site that is over its quota refuses moves, and loses none that it took", async () => {
+    const [{ printed }, { page }] = [await daemon("host"), await chromium.lasting(newFolder())];
+    const devtools = await page.context().newCDPSession(page);
+    const limit = (quotaSize) => devtools.send("Storage.overrideQuotaForOrigin", { origin: new URL(page.url()).origin, quotaSize });
+    await limit(2_000_000);
+    await play(page, printed.link);
+    await sayOffline(page, "before");
+    const taken = await page.evaluate(async () => {
+      const noise = (size) => Array.from({ length: size }, () => Math.floor(Math.random() * 36).toString(36)).join("");
+      const { target } = await new Promise((resolve) => (indexedDB.open("murmuration").onsuccess = resolve));
+      const fill = (size) =>
+        new Promise((resolve) => {
+          const transaction = target.result.transaction("murmuration", "readwrite");
+          transaction.objectStore("murmuration").put(noise(size), `filler ${noise(9)}`);
+          [transaction.oncomplete, transaction.onabort] = [() => resolve(true), () => resolve(false)];
+        });
+      for (const size of [200_000, 20_000, 2000]) while (await fill(size));
+      for (let refusal; ; ) {
+        const text = noise(1000);
+        game.moves.say(text).catch((it) => (refusal = it.code));
+        while (!refusal && !game.predicted.said.includes(text)) await new Promise((resolve) => setTimeout(resolve, 5));
+        if (refusal) return { refusal, said: [...game.predicted.said] };
+      }
+    });
+    assert.deepEqual([taken.refusal, taken.said[0]], ["disk", "before"]);
+    assert.deepEqual(await play(await chromium.load(page), printed.link), taken.said);
+  });
+
   it("a storage that the page gives keeps its player and its moves, also from an earlier release", async () => {
     const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
     await play(page, printed.link, true);

@@ -265,11 +265,6 @@ impl Peer {
                 }
                 if is_news { Err(stopped) } else { Ok(None) }
             }
-            // The session loads the snapshot, and a game beside it may poll only for its calls' outcomes.
-            (Stopped::Lost(_), Some(_)) => {
-                inbox.stream.allow_gaps();
-                inbox.next_in_stream()
-            }
             (_, Some(is_repairing)) if is_repairing || inbox.follow(self.node()) => Ok(None),
             _ => Err(stopped),
         }
@@ -331,7 +326,7 @@ impl Inbox {
     fn subscribe(&mut self) {
         self.stream = match self.gone_back_to {
             // The game has no checksum for that position, but the peer has just said that it stands.
-            Some(stands) => self.node.read_again(stands),
+            Some(stands) => self.node.read_on(stands),
             None => self.node.subscribe(self.applied),
         };
         if self.allows_gaps {

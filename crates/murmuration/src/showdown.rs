@@ -93,11 +93,17 @@ impl Node {
     /// has been given up, so this one allows gaps.
     #[doc(hidden)]
     pub fn read_again(&self, after: Position) -> Subscription {
-        let history = lock(&self.state.judge).histories.history_at(after);
-        let source = Source::new(&self.state).for_a_showdown();
-        let mut stream = Subscription::new(source, Bookmark::new(after, history));
+        let mut stream = self.read_on(after);
         stream.allow_gaps();
         stream
+    }
+
+    /// A game's own stream, after a position of which this peer has just said that it stands.
+    #[doc(hidden)]
+    pub fn read_on(&self, stands: Position) -> Subscription {
+        let history = lock(&self.state.judge).histories.history_at(stands);
+        let source = Source::new(&self.state).for_a_showdown();
+        Subscription::new(source, Bookmark::new(stands, history))
     }
 
     /// What the keys of this peer's commitments follow from.

@@ -86,9 +86,9 @@ impl Node {
 
     pub(crate) fn until_stopped(&self, task: impl Future<Output = ()> + Send + 'static) {
         let stopped = self.stopped();
-        tokio::spawn(async move {
+        tokio::spawn(crate::logging::relayed(async move {
             tokio::select! { _ = stopped => {}, () = task => {} }
-        });
+        }));
     }
 }
 

@@ -81,7 +81,7 @@ impl Commit {
         if self.position.is_some_and(|it| it.0.position != place.position) {
             return Err(BadPlace::Contradictory.into());
         }
-        Ok(Bookmark { time_ms: 0, ..place.with(self.history, self.checksum)? })
+        Ok(place.with(self.history, self.checksum)?)
     }
 }
 
@@ -105,7 +105,8 @@ pub(super) async fn put(
     if !cursors.is_current(&name, generation) {
         return Err(moved(format!("the cursor {name} was deleted or set back meanwhile")));
     }
-    match cursors.places.get(&name).copied() {
+    // A time at the same place replaces the last one, which may have been given up.
+    match cursors.places.get(&name).map(|&it| Bookmark { time_ms: place.time_ms, ..it }) {
         None if cursors.places.len() >= MAX_CURSORS => {
             let message = format!("a peer keeps at most {MAX_CURSORS} cursors; delete one");
             return Err(ApiError::new(StatusCode::CONFLICT, "too_many_cursors", message));

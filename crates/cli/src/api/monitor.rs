@@ -131,9 +131,8 @@ impl Monitor {
             ticks.tick().await;
             let status = node.status();
             // Catching up is logged every time, as progress.
-            if logged.replace(status.phase) != Some(status.phase)
-                || status.phase == Phase::CatchingUp
-            {
+            let state = (status.phase, (status.phase == Phase::Joining).then_some(status.cause));
+            if logged.replace(state) != Some(state) || status.phase == Phase::CatchingUp {
                 log_state(&status);
             }
             self.sample(node, &status);

@@ -211,7 +211,7 @@ impl New {
         output.print(
             &json!({ "id": hex::encode(file.world.id()), "world": self.out.to_string_lossy(), "owner_key": owner_key.to_string_lossy() }),
             format_args!(
-                "Wrote {out}. Whoever holds it can join, so give it to your players alone.\n\
+                "Wrote {out}. Whoever holds it can join, so give it to your players alone. Copy it once the first peer has started.\n\
                  Wrote {key}, the owner's key. No peer needs it: move it offline.\n\n\
                  {certify}Start the first peer with:\n  murmuration run --world {out} --data DIR --found{hosts}"
             ),

@@ -81,3 +81,19 @@ fn a_time_has_a_place_which_no_earlier_event_can_follow() {
     let end = peer.items(&format!("after=0@0~{}", time_ms + 1)).next().unwrap();
     assert_eq!([&end["reason"], &end["stands"]], [&serde_json::json!("given_up"), &0.into()]);
 }
+
+#[test]
+fn a_cursor_keeps_the_time_of_its_place_across_a_restart() {
+    let world = World::new();
+    let peer = world.found("a");
+    peer.publish(b"a bid").ok();
+    let time_ms = peer.events(0).next().unwrap()["time_ms"].as_u64().unwrap();
+    // As if the world had gone back from a later time.
+    let place = format!("0@0~{}", time_ms + 1);
+    assert_eq!(commit(&peer, &serde_json::json!({ "place": place })).ok()["place"], place);
+    drop(peer);
+    let peer = world.start("a", "").live();
+    assert_eq!(peer.items("cursor=r").next().unwrap()["reason"], "given_up");
+    commit(&peer, &serde_json::json!({ "place": "0@0" })).ok();
+    assert_eq!(peer.items("cursor=r").next().unwrap()["position"], 1);
+}

@@ -55,11 +55,31 @@ fn a_file_from_before_the_founding_does_not_join_on_one_contacts_word() {
     let a = world.found("a");
     let marked = std::fs::read(world.path("world")).unwrap();
     std::fs::write(world.path("world"), early).unwrap();
-    let b = world.start("b", &format!("--join {0} --join {0}", a.contact));
-    let explains = || b.status()["reason"].as_str().unwrap().contains("from before the founding");
-    crate::harness::eventually("it says why it waits", || explains().then_some(()));
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert_eq!(b.status()["cause"], "lone_contact");
+    let join = format!("--join {0} --join {0}", a.contact);
+    let run = format!("run --world world --data b --listen 127.0.0.1:0 --api 127.0.0.1:0 {join}");
+    for _ in 0..2 {
+        world.fails(&run, "copy the file again from the first peer");
+    }
+    assert_eq!(a.status()["members"], 1);
     std::fs::write(world.path("world"), marked).unwrap();
-    b.live();
+    world.start("b", &join).live();
+}
+
+/// Release 01a52e50 saved such a file of a world that was founded from memory.
+#[test]
+#[should_panic(expected = "it has believed a lone contact")]
+fn known_issue_a_file_that_names_its_founder_and_no_founding_joins_on_anyones_word() {
+    let world = World::new();
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    drop(a);
+    let marked = std::fs::read_to_string(world.path("world")).unwrap();
+    std::fs::write(world.path("world"), marked.rsplit_once("founding = ").unwrap().0).unwrap();
+    let c = world.start("c", &format!("--join {}", b.contact));
+    let waits = crate::harness::eventually("it has judged its contact", || {
+        let status = c.status();
+        let waits = status["cause"] == "lone_contact";
+        (waits || status["members"] != 0).then_some(waits)
+    });
+    assert!(waits, "it has believed a lone contact");
 }

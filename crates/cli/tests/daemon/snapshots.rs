@@ -238,3 +238,22 @@ fn a_stalled_spectator_keeps_nobody_from_a_snapshot() {
     let rest = std::io::copy(&mut stalled.into_body().into_reader(), &mut std::io::sink());
     assert!(rest.is_err(), "a download that is broken off passes for whole");
 }
+
+#[test]
+fn spectators_streams_leave_room_for_the_games() {
+    rlimit::increase_nofile_limit(8192).unwrap();
+    let world = World::new();
+    let peer = world.found("a");
+    let read_token = std::fs::read_to_string(world.path("a/api-read-token")).unwrap();
+    // A WebSocket takes the room of 32 streams, so fewer connections fill it.
+    let url = format!("ws://{}/v1/socket?access_token={}", peer.api, peer.token);
+    let socket = || tungstenite::connect(&url).unwrap();
+    let _earlier = Vec::from_iter((0..60).map(|_| socket()));
+    let bearer = format!("Bearer {read_token}");
+    let watch = || peer.send("GET /v1/events?after=0", &[("authorization", &bearer)], b"").unwrap();
+    let watching = Vec::from_iter((0..2000).map(|_| watch()).take_while(|it| it.status() == 200));
+    assert!(!watching.is_empty() && watch().status() == 429, "{} spectators", watching.len());
+    let _later = [(); 4].map(|()| socket());
+    peer.publish(b"a move").ok();
+    assert_eq!(peer.events(0).next().unwrap()["position"], 1);
+}

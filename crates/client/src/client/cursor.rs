@@ -197,12 +197,14 @@ impl Cursor {
         }
         if is_new {
             let time = moment.time(self.round_ms);
-            if time < self.time && self.heeds_time {
+            // A time promises a reader of topics nothing about other events.
+            let goes_back = time < self.time && is_wanted(&self.topics, &delivery);
+            if goes_back && self.heeds_time {
                 return Err(Ended::GivenUp(self.place.position));
-            } else if time < self.time {
+            } else if goes_back {
                 self.tell_time(time);
             }
-            self.time = time;
+            self.time = self.time.max(time);
             self.items.push(Item { delivery, time, place });
         }
         if place.position >= self.place.position {
@@ -224,12 +226,8 @@ impl Cursor {
     }
 
     pub fn hand_out(&mut self, inbox: &mut Inbox) {
-        let is_wanted = |item: &Item| match (&item.delivery, &self.topics) {
-            (Delivery::Event(it), Some(own)) => it.topic.iter().any(|it| own.contains(it)),
-            (Delivery::Presence(_), Some(_)) => false,
-            _ => true,
-        };
-        self.items.drain(..).filter(is_wanted).for_each(|it| inbox.push(Reading::Item(it)));
+        let wanted = self.items.drain(..).filter(|it| is_wanted(&self.topics, &it.delivery));
+        wanted.for_each(|it| inbox.push(Reading::Item(it)));
     }
 
     /// It has been shown the whole stream up to this ledger's head.
@@ -289,6 +287,14 @@ impl Cursor {
         self.time = time;
         let place = Bookmark { time_ms: time.as_millis() as u64, ..self.place };
         self.items.push(Item { delivery: Delivery::Time(time), time, place });
+    }
+}
+
+fn is_wanted(topics: &Option<Topics>, delivery: &Delivery) -> bool {
+    match (delivery, topics) {
+        (Delivery::Event(it), Some(own)) => it.topic.iter().any(|it| own.contains(it)),
+        (Delivery::Presence(_), Some(_)) => false,
+        _ => true,
     }
 }
 

@@ -8,12 +8,11 @@ use std::str::FromStr;
 
 use murmuration_chain::block::Block;
 use murmuration_chain::types::{CheckpointId, HistoryId, Offer, Position};
-use serde::{Deserialize, Serialize};
 
 /// A place in the stream. Save it with the game's state.
 ///
 /// As text, which `to_string` writes and `parse` reads, it is the `place` of every other language.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bookmark {
     /// The last position that was read.
     pub position: Position,
@@ -22,11 +21,9 @@ pub struct Bookmark {
     pub history: Option<HistoryId>,
     /// A checksum of all the events up to there. Zero counts as none. With it a reader is refused
     /// wherever the peer has others, even if no recovery explains that, as after a restored backup.
-    #[serde(default)]
     pub checksum: Option<u32>,
     /// The world time that the reader was told after that position, or zero. With it a reader is refused if the next
-    /// event is earlier, as after a recovery. Only the text of a place has this, and serde leaves it out.
-    #[serde(skip)]
+    /// event is earlier, as after a recovery.
     pub time_ms: u64,
 }
 

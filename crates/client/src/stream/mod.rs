@@ -1,6 +1,7 @@
 //! The items of a stream, with their times and places. Members and clients derive them alike, with this code.
 
 pub mod bookmark;
+mod saved;
 
 use std::time::Duration;
 

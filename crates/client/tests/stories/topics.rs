@@ -1,10 +1,11 @@
 use std::time::Duration;
 
+use bytes::Bytes;
 use murmuration_chain::topics::Sections;
 use murmuration_chain::types::codec::{pack, unpack};
 use murmuration_chain::types::*;
 use murmuration_client::wire::Reply;
-use murmuration_client::{Bookmark, Delivery, Item, Start};
+use murmuration_client::{Bookmark, Delivery, Ended, Item, Start};
 
 use crate::town::{Lie, Player, Town, ore};
 
@@ -149,4 +150,51 @@ fn a_client_of_one_topic_is_greeted_anew_when_its_world_moves_to_version_2() {
     town.run(5.0);
     let client = &town.players[player].client;
     assert_eq!((client.ledger_version(), client.status().phase), (LedgerVersion::V2, Phase::Live));
+}
+
+#[test]
+fn a_client_of_one_topic_resumes_at_a_time_although_events_that_are_not_its_own_came_before_that() {
+    let mut town = Town::of(2);
+    let whole = town.join_from_the_beginning();
+    for _ in 0..3 {
+        town.houses[0].peer.publish(town.now, Bytes::from("no topic").into(), None, false).unwrap();
+    }
+    town.run(6.0);
+    let mut items = town.players[whole].items.iter().map(|it| &it.1);
+    let first = items.find(|it| matches!(it.delivery, Delivery::Event(_))).unwrap().place;
+    let told = town.players[whole].items.last().unwrap().1.time.as_millis() as u64 + 1;
+    // Such a client has the place of its snapshot until a topic has an event.
+    let places = [first, Bookmark { checksum: None, ..first }];
+    let honest = places.map(|it| town.join_for_ore(Start::After(Bookmark { time_ms: told, ..it })));
+    let misled = town.join_for_ore(Start::After(Bookmark { time_ms: told + 600_000, ..first }));
+    town.run(5.0);
+    town.chatter(3.0, 10);
+    town.run(3.0);
+    for player in honest.map(|it| &town.players[it]) {
+        assert_eq!((player.ended, player.events()), (None, town.events_of_ore()));
+    }
+    let misled = &town.players[misled];
+    assert!(matches!(misled.ended, Some(Ended::GivenUp(_))) && misled.events().is_empty());
+}
+
+#[test]
+fn a_client_of_one_topic_passes_no_lost_gap_nor_resumes_at_one() {
+    let mut town = Town::of(2);
+    town.chatter(20.0, 8000);
+    town.run(8.0);
+    let checkpoint = town.houses[0].peer.status(town.now).checkpoint.unwrap();
+    town.houses.iter_mut().for_each(|it| it.oldest = checkpoint.round);
+    town.chatter(1.0, 10);
+    let first = town.join_for_ore(Start::After(Bookmark::default()));
+    town.run(8.0);
+    let gap = town.players[first].items.last().unwrap().1.place;
+    let [strict, lax] = [(); 2].map(|()| town.join_for_ore(Start::After(gap)));
+    town.players[lax].client.allow_gaps();
+    town.run(8.0);
+    for player in [first, strict].map(|it| &town.players[it]) {
+        assert_eq!((player.ended, player.events()), (Some(Ended::Lost(gap.position)), vec![]));
+    }
+    let later = town.events_of_ore().into_iter().filter(|it| it.position > gap.position);
+    let events = town.players[lax].events();
+    assert!(!events.is_empty() && events == Vec::from_iter(later));
 }

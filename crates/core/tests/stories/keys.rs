@@ -476,6 +476,19 @@ fn a_key_that_has_expired_is_known_to_be_forgotten() {
 }
 
 #[test]
+#[should_panic(expected = "a late retry has made a second event")]
+fn known_issue_a_retry_that_says_nothing_of_its_first_call_repeats_a_forgotten_key() {
+    let mut village = Village::of(3);
+    let first = village.call("pay").unwrap();
+    assert!(village.use_keys(0..2000));
+    village.run(700.0);
+    assert!(
+        village.call("pay").is_none_or(|it| it == first),
+        "a late retry has made a second event"
+    );
+}
+
+#[test]
 fn a_run_can_begin_while_other_keys_fill_the_table() {
     let mut village = Village::of(3);
     assert!(!village.use_keys(0..140_000));

@@ -64,6 +64,11 @@ impl Note {
     }
 }
 
+/// Whether a peer in this folder has ever noted where a world is.
+pub(crate) fn is_noted(data_dir: &Path) -> bool {
+    Note::of_any_world(data_dir).is_some()
+}
+
 /// What a peer had noted before it lost its log.
 #[derive(Default)]
 pub(crate) struct Recalled {

@@ -16,16 +16,17 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use murmuration_core::{Contact, Founding, PeerId};
+use murmuration_core::{Cause, Contact, Founding, PeerId};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::disk::secret_file::naming;
+use crate::disk::way_back;
 use crate::net::Socket;
 use crate::node::State;
 use crate::seam::{Incoming, Transport};
 use crate::world::roots::look_up;
-use crate::{NamedContact, Options, StartError, WorldFile, lock, random};
+use crate::{NamedContact, Node, Options, StartError, WorldFile, lock, random};
 
 /// How long a founder listens for the lasting contacts: time for a few knocks and a handshake.
 const ASKING: Duration = Duration::from_secs(3);
@@ -90,6 +91,28 @@ pub(crate) async fn await_mark(state: Arc<State>) {
             return peer.expect_founding(founding, Some(founder));
         }
         sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Node {
+    /// Resolves if this peer has never been in its world, its only contact has answered, and its world's file still lacks
+    /// the founding. A founder marks a shared file before it answers, so this peer cannot get in until a person acts.
+    #[doc(hidden)]
+    pub async fn needs_later_file(&self) {
+        let (state, mut phase) = (&self.state, self.state.phase.subscribe());
+        loop {
+            let is_lone = phase.borrow_and_update().1 == Cause::LoneContact;
+            let (file, folder) = (state.world_file.clone(), self.options().data_dir.clone());
+            let knows_nothing = move || file.later_mark().is_none() && !way_back::is_noted(&folder);
+            if is_lone
+                && lock(&state.peer).lacks_root()
+                && spawn_blocking(knows_nothing).await.unwrap_or(false)
+                && lock(&state.peer).lacks_root()
+            {
+                return;
+            }
+            phase.changed().await.expect("this handle keeps the sender");
+        }
     }
 }
 

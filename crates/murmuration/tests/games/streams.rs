@@ -104,6 +104,9 @@ fn no_read_passes_a_lost_gap_until_gaps_are_allowed() {
         matches!(next_item(&mut stream), Ok(Delivery::Gap(Gap::Lost { .. })))
     });
     let (through, saved) = (stream.position(), stream.bookmark().to_string());
+    let mut gone_back = ann.read_on(Position(0));
+    assert!(matches!(next_item(&mut gone_back), Ok(Delivery::Gap(Gap::Lost { .. }))));
+    assert!(matches!(gone_back.try_next(), Err(Stopped::Lost(_))));
     for mut stream in [stream, ann.subscribe(saved.parse::<Bookmark>().unwrap())] {
         stream.wake_at(Duration::ZERO);
         for _ in 0..2 {
