@@ -12,7 +12,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 **Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
 
-**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
+**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113. [4900](4900-where-the-time-goes.md) shows where the time goes among 5,000 real peers.
 
 ## The order and the vote
 
