@@ -196,6 +196,11 @@ def no_quiet_skip(f):
             yield f"{read_by(f, item)}: position {item['position']} followed {position}"
         elif item.get("reason") == "lost" and not position == item["after"] < item["through"]:
             yield f"{read_by(f, item)}: a gap from {item['after']} to {item['through']} followed {position}"
+    for reading in (it for it in f["reading"] if it["reader"] == "strict"):
+        for gap, item in pairwise(it for it in f.items[reading["reading"]] if "history" in it):
+            if gap.get("reason") == "lost" and has_position(item):
+                yield f"{read_by(f, item)}: it allowed no gaps, and read on after one"
+    yield from direct(f, "P6")
 
 
 @promise(7, "a restart resumes")

@@ -9,7 +9,7 @@ import random
 import zlib
 from asyncio import sleep
 from collections import defaultdict
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from api import BROKEN, PATIENCE_S, UNSENT
 
@@ -304,7 +304,8 @@ class Clients:
         elif how == "cursor":
             query = f"cursor={reader}"
         began, run = self.now(), peer.run
-        reply, stream = await peer.api.open(f"/v1/events?allow_gaps=true&{query}", headers)
+        query += "" if reader == "strict" else "&allow_gaps=true"
+        reply, stream = await peer.api.open(f"/v1/events?{query}", headers)
         if reply.status in (UNSENT, BROKEN):
             return
         self.write(
@@ -453,14 +454,26 @@ class Clients:
         if not (end := (await self.status(peer)).get("position")):
             return
         self.write("last", peer=peer.name, position=end)
-        try:
-            async with asyncio.timeout(60), aclosing(self.read(peer, "second", (0, 0))) as rows:
-                async for row in rows:
-                    if "history" in row and place_of(row)[0] >= end:
-                        break
-        except TimeoutError:
-            pass
+        await self.read_through(peer, "second", end)
+        # This one allows no gaps. If it meets one, it tries to resume after that.
+        last = await self.read_through(peer, "strict", end)
+        if last.get("reason") == "lost" and last["through"] < end:
+            reply, stream = await peer.api.open(f"/v1/events?after={last['place']}")
+            what, got = f"resuming after a gap at {peer.name}", reply.json.get("error")
+            self.write("asked", promise="P6", what=what, got=got, want="lost")
+            if stream:
+                stream.close()
         await self.world.until(lambda: self.places.get(peer.name, 0) >= end, 60)
+
+    async def read_through(self, peer, reader, end):
+        """Returns the last row that has a place."""
+        last = {}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(60), aclosing(self.read(peer, reader, (0, 0))) as rows:
+                async for last in (row async for row in rows if "history" in row):
+                    if place_of(last)[0] >= end:
+                        break
+        return last
 
 
 def size(dice):

@@ -451,6 +451,13 @@ def a_package_plays_on_past_a_recovery(f, rows):
     first(f["asked"], promise="P44", what="what c was told stands")["got"] = None
 
 
+@plant("P6")
+def a_strict_reader_passes_a_gap(f, rows):
+    strict = {it["reading"] for it in f["reading"] if it["reader"] == "strict"}
+    gap = next(it for it in f["item"] if it["reading"] in strict and it.get("reason") == "lost")
+    insert(rows, gap, {**first(f["item"], type="event"), "reading": gap["reading"], "position": gap["through"] + 1})
+
+
 @plant("P46")
 def no_wake_up(f, rows):
     first(f["asked"], promise="P46")["got"] = False

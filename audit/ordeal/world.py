@@ -215,8 +215,9 @@ class World:
         return [peer for peer in self.peers if peer.is_running]
 
     def guides(self, peer):
-        """Up to three contacts in good health for a peer that needs some."""
-        return [other for other in self.peers if other is not peer and other.is_seated][:3]
+        """Up to three contacts for a peer that needs some. They are in good health, unless the world holds."""
+        others = [other for other in self.running if other is not peer]
+        return ([other for other in others if other.is_seated] or others)[:3]
 
     # Faults.
 
