@@ -105,7 +105,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("an earlier release's tab that stores anew takes no move that was taken over before", async () => {
-    const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
+    const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);
     const [[name]] = (await inDatabase(page, (store) => store.getAllKeys())).filter(Array.isArray);
     await inDatabase(await chromium.load(page), (store) => void store.delete(IDBKeyRange.lowerBound([])));
@@ -118,7 +118,7 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
   });
 
   it("a site that is over its quota refuses moves, and loses none that it took", async () => {
-    const [{ printed }, { page }] = [await daemon("host"), await chromium.lasting(newFolder())];
+    const [{ printed }, { page }] = [await chatHost(), await chromium.lasting(newFolder())];
     const devtools = await page.context().newCDPSession(page);
     const limit = (quotaSize) => devtools.send("Storage.overrideQuotaForOrigin", { origin: new URL(page.url()).origin, quotaSize });
     await limit(2_000_000);

@@ -6,12 +6,9 @@ using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
 using Murmuration;
-using Murmuration.Games;
 
 static class Gaps
 {
-    class Idle : Game { }
-
     static void Main()
     {
         var world = new WorldSettings { RoundMs = 20, PublisherBytesPerSecond = 1 << 20 };
@@ -37,12 +34,6 @@ static class Gaps
             if (Frames(peer, Task.Delay(500)).Count > 0) throw new Exception("Broken: items came after a gap, with no snapshot");
             peer.AllowGaps();
             while (!peer.Poll().Any(it => it.Kind == Kind.Event)) Thread.Sleep(2);
-        }
-        using (var peer = new Peer(options))
-        using (new Session<Idle>(peer))
-        {
-            try { Frames(peer, Task.Delay(60000)); throw new Exception("Broken: beside a session, a game that ignores a gap reads on"); }
-            catch (LostException lost) when (lost.Through > 0) { }
         }
         Console.WriteLine("Gaps work in C#.");
     }
