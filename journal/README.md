@@ -12,7 +12,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 **Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
 
-**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
+**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113. [4900](4900-where-the-time-goes.md) shows where the time goes among 5,000 real peers.
 
 ## The order and the vote
 
@@ -812,4 +812,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
 - [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
+- [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
+- [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
 - [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
