@@ -104,6 +104,7 @@ export class Outbox {
   #hurry(): void {
     if (this.#batch) this.records.stopFolding?.();
     this.#add();
+    this.records.keepSpare?.();
   }
 
   #fold(): void {

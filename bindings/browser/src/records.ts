@@ -12,11 +12,17 @@ export interface Records {
   fold(fold: (texts: string[]) => string): Promise<void>;
   /** Gives up a fold that is under way. That needs the page, and a write that waits for it is lost when the page closes. */
   stopFolding?(): void;
+  /** Copies what is still being added to where the next `load` finds it. A write that waits for another tab ends with this page. */
+  keepSpare?(): void;
 }
+
+const words = (shelf: Shelf, name: string): string[] => shelf.get(name).split(" ").filter(Boolean);
 
 /** A record's key is `[name, serial, page]`, so no tab ever writes over another's. The fold has serial 0. */
 export class InDatabase implements Records {
   readonly #page = crypto.getRandomValues(new Uint32Array(2)).join();
+  readonly #adding = new Set<string>();
+  #hasSpare = false;
   #serial = 0;
   #folding?: IDBTransaction;
 
@@ -27,6 +33,7 @@ export class InDatabase implements Records {
 
   async load(): Promise<string[]> {
     const { name, shelf } = this;
+    const spare = this.#spare;
     const texts = await transact("strict", async (store) => {
       // Earlier releases kept the whole outbox in `localStorage`, and a copy here. The one with the later stamp counts.
       const [copied, copy] = (await read<[number, string] | undefined>(store.get(name))) ?? [-1, ""];
@@ -38,18 +45,32 @@ export class InDatabase implements Records {
         // The stamp stays, since a crash can bring back what `localStorage` had.
         store.put([Math.max(copied, stamp), ""], name);
       }
-      return this.#all(store);
+      const stored = await this.#all(store);
+      const missing = spare.filter((it) => !stored.includes(it));
+      this.#put(store, missing);
+      return [...stored, ...missing];
     });
+    this.#dropSpare(spare);
     for (const it of [name, `stamp:${name}`]) shelf.remove(it);
     return texts;
   }
 
   add(texts: string[]): Promise<void> {
+    for (const text of texts) this.#adding.add(text);
     return transact("strict", async (store) => {
-      for (const text of texts) store.put(text, [this.name, ++this.#serial, this.#page]);
+      this.#put(store, texts);
       // The write then needs no more of this page, which may be closing.
       store.transaction.commit();
+    }).finally(() => {
+      for (const text of texts) this.#adding.delete(text);
+      if (this.#hasSpare) this.#dropSpare(texts);
     });
+  }
+
+  keepSpare(): void {
+    if (this.#adding.size === 0) return;
+    this.#hasSpare = true;
+    this.#spare = [...new Set([...this.#spare, ...this.#adding])];
   }
 
   fold(fold: (texts: string[]) => string): Promise<void> {
@@ -67,6 +88,25 @@ export class InDatabase implements Records {
     } catch {
       // It has ended, or needs the page no more.
     }
+  }
+
+  #put(store: IDBObjectStore, texts: string[]): void {
+    for (const text of texts) store.put(text, [this.name, ++this.#serial, this.#page]);
+  }
+
+  /** These are in `localStorage`, which a closing page can still write. */
+  get #spare(): string[] {
+    return words(this.shelf, `spare:${this.name}`);
+  }
+
+  set #spare(texts: string[]) {
+    if (texts.length > 0) this.shelf.set(`spare:${this.name}`, texts.join(" "));
+    else this.shelf.remove(`spare:${this.name}`);
+  }
+
+  #dropSpare(texts: string[]): void {
+    const dropped = new Set(texts);
+    this.#spare = this.#spare.filter((it) => !dropped.has(it));
   }
 
   async #all(store: IDBObjectStore): Promise<string[]> {
@@ -100,7 +140,7 @@ export class InStorage implements Records {
   }
 
   #all(): string[] {
-    return this.shelf.get(this.name).split(" ").filter(Boolean);
+    return words(this.shelf, this.name);
   }
 
   #store(texts: string[]): void {

@@ -212,6 +212,18 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     }
   });
 
+  it("a reload keeps the moves whose write was waiting for another tab", async () => {
+    const [{ printed }, context] = [await chatHost(), await chromium.browser.newContext()];
+    const [page, other] = await Promise.all([1, 2].map(async () => chromium.load(await context.newPage())));
+    await play(page, printed.link);
+    await stallDatabase(other);
+    for (const text of ["one", "two"]) await page.evaluate((it) => void game.moves.say(it), text);
+    await chromium.load(page);
+    await other.evaluate(() => void (isStalled = false));
+    for (const _ of [1, 2]) assert.deepEqual(await play(await chromium.load(page), printed.link), ["one", "two"]);
+    assert.deepEqual(await page.evaluate(() => Object.keys(localStorage).filter((it) => it.includes("spare"))), []);
+  });
+
   it("a move that cannot be stored is refused and never made, and the game goes on", async () => {
     const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);
