@@ -64,16 +64,20 @@ def parse_news(fields: dict[str, Any]) -> News:
 
 
 class NewsQueue:
-    """It drops the oldest news of a game that reads none, but no outcome that the game lacks."""
+    """It drops the oldest news of a game that reads none, but no outcome that the game lacks.
 
-    def __init__(self, after: str) -> None:
+    A game that has asked for all news `after` a cursor loses none, however long it waits.
+    """
+
+    def __init__(self, after: str | None) -> None:
+        self.keeps_all = after is not None
         self._recent: deque[News] = deque()
         self._older: OrderedDict[int | None, News] = OrderedDict()
         self._untaken: set[int] = set()
         self._last_batch: tuple[News, ...] = ()
         self.taken: list[int] = []
         """The moves whose outcomes the game has had, since this was last emptied."""
-        self.handled = after
+        self.handled = after or ""
         """The cursor of the last news that the game has dealt with, or that was dropped."""
 
     def __len__(self) -> int:
@@ -83,7 +87,7 @@ class NewsQueue:
         self._recent.append(news)
         if news.id is not None:
             self._untaken.add(news.id)
-        if len(self._recent) > _KEPT:
+        if len(self._recent) > _KEPT and not self.keeps_all:
             oldest = self._recent.popleft()
             self.handled = oldest.cursor or self.handled
             if oldest.id in self._untaken:

@@ -44,6 +44,12 @@ def ask(calls: _Calls, verb: str, request: Any = None) -> Any:
     return answer["ok"]
 
 
+def _read(calls: _Calls, session: int, request: Any) -> Any:
+    if session != calls.sessions:
+        raise Stopped("this session is closed, and its peer has had another since", "shut_down")
+    return ask(calls, "call", request)
+
+
 class Move:
     """One of the player's moves. Wait for its `result()`, await it, or look at its `outcome`."""
 
@@ -97,15 +103,16 @@ class Session:
         """Whether the state has caught up with the world, and moves are being sent."""
         self.version = 0
         """The version of the rules in force, once the state has loaded."""
-        self._readers = [Reader(partial(ask, peer._calls, "call"), it) for it in (False, True)]
-        self._news = NewsQueue(after or "")
-        self._reads_all_news = after is not None
+        self._news = NewsQueue(after)
         self._open_turns = 0
         self._held: str | None = None
         self._open: dict[int, Move] = {}
         self._is_closed = False
         account, unsettled = self._ask("open", {"topic": topic, "after": after})
         self._ask("call", "keep_outcomes")
+        peer._calls.sessions += 1
+        self._read = partial(_read, peer._calls, peer._calls.sessions)
+        self._readers = [Reader(self._read, it) for it in (False, True)]
         self.account: str = account
         """This player's `ctx.account`."""
         self.unsettled: int = unsettled
@@ -127,11 +134,12 @@ class Session:
 
     def hash(self) -> str:
         """The hash of the final state, which is the same at every peer at this `position`."""
-        return str(ask(self.peer._calls, "call", "hash"))
+        return str(self._read("hash"))
 
     def show_tentative(self, is_wanted: bool = True) -> None:
         """Predicts other players' moves too, from when they arrive."""
         self._ask("call", {"show_tentative": is_wanted})
+        self._readers[1].forget()
 
     def play(self, name: str, *arguments: Any) -> Move:
         """Puts a move in the outbox. It has exactly one turn, after the player's earlier moves."""
@@ -237,7 +245,7 @@ class Session:
 
     def _hold(self) -> None:
         """A snapshot must not pass news that waits here, unless the game may never read it."""
-        is_waiting = self._open_turns or (self._reads_all_news and self._news)
+        is_waiting = self._open_turns or (self._news.keeps_all and self._news)
         held = self._news.handled if is_waiting else None
         if held != self._held:
             self._ask("call", {"hold": held})

@@ -21,6 +21,7 @@ from murmuration_peer import (
     Refused,
     Script,
     Session,
+    Stopped,
     build_game,
     check_determinism,
     create_world,
@@ -153,6 +154,48 @@ def test_a_session_resumes_its_news_after_a_cursor(tmp_path: Path, bank: Path) -
         game = Session(peer, after=cursor)
         assert [it.value for it in told(game, 1199)] == [*range(701, 1200)]
         game.close()
+
+
+def test_a_long_wait_drops_no_news_that_follows_a_cursor(
+    tmp_path: Path, bank: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("murmuration_peer._news._KEPT", 20)
+    with Session(host(tmp_path, bank), after="") as game:
+        assert [game.moves.pay(coins) for coins in range(50)][-1].result(120)
+        assert [it.value for it in game.update() if it.type == "told"] == [*range(50)]
+
+
+def test_a_closed_session_never_shows_the_next_ones_state(tmp_path: Path, bank: Path) -> None:
+    with host(tmp_path, bank) as peer:
+        first = Session(peer)
+        assert first.moves.fill(3).result(120)
+        kept = first.state.kept
+        first.close()
+        assert len(kept) == 3
+        second = Session(peer)
+        for read in (lambda: len(kept), first.hash, first.read):
+            with pytest.raises(Stopped):
+                read()
+        second.close()
+
+
+def test_a_forked_process_can_only_read_its_parents_state(tmp_path: Path, bank: Path) -> None:
+    program = """if True:
+        import os, sys, pytest, test_session as t
+        game = t.Session(t.host(t.Path(sys.argv[1]), t.Path(sys.argv[2])))
+        assert game.moves.fill(3).result(120)
+        game.update(), game.update()
+        if os.fork() == 0:
+            assert game.state.kept[2] == 4
+            for call in (lambda: game.moves.pay(1), game.flush, game.update):
+                with pytest.raises(t.Refused, match="forked"):
+                    call()
+            game.close()
+            os._exit(0)
+        with game:
+            assert os.wait()[1] == 0 and game.moves.pay(2).result(120)"""
+    command: list[Any] = [sys.executable, "-c", program, tmp_path, bank]
+    subprocess.run(command, cwd=Path(__file__).parent, timeout=240, check=True)
 
 
 def test_what_a_signals_handler_raises_loses_no_outcome(tmp_path: Path, bank: Path) -> None:

@@ -40,6 +40,7 @@ pub struct JsonSession {
     pub(crate) shared: Arc<Shared>,
     orders: mpsc::Sender<Order>,
     thread: Option<JoinHandle<()>>,
+    process: u32,
 }
 
 impl JsonSession {
@@ -93,7 +94,15 @@ impl JsonSession {
             .stack_size(STACK_BYTES)
             .spawn(run);
         let thread = thread.map_err(|it| GameError::Restart(StartError::Thread(it).into()))?;
-        Ok(Self { screen, shared, orders, thread: Some(thread) })
+        Ok(Self { screen, shared, orders, thread: Some(thread), process: std::process::id() })
+    }
+
+    /// A forked process lacks the rules' thread, and would write over its parent's moves in the outbox.
+    pub(crate) fn check_process(&self) -> Result<(), GameError> {
+        let why = "a forked process can only read the final state of its parent's session";
+        (self.process == std::process::id())
+            .then_some(())
+            .ok_or_else(|| GameError::bad_request(why))
     }
 
     /// The final state, as it is after the news that has been taken.
@@ -276,6 +285,9 @@ impl JsonSession {
 
     /// Ends the thread, which first finishes the rule or the repair that it is in, and frees the outbox.
     pub(crate) fn close(&mut self) {
+        if self.check_process().is_err() {
+            return std::mem::forget(self.thread.take());
+        }
         self.shared.is_closed.store(true, Ordering::SeqCst);
         self.shared.work.notify();
         self.thread.take().into_iter().for_each(|it| _ = it.join());

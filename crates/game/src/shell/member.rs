@@ -133,6 +133,9 @@ impl Slot {
 impl Table {
     fn call(&mut self, request: Request) -> Result<String, GameError> {
         let Self { session, left, drawn } = self;
+        if request.reads_predicted() != Some(false) {
+            session.iter().try_for_each(JsonSession::check_process)?;
+        }
         if let Some(is_predicted) = request.reads_predicted() {
             let predicted =
                 session.as_mut().filter(|_| is_predicted).map(|it| it.predicted().clone());
