@@ -24,6 +24,8 @@ pub(crate) struct Prediction {
     pub base: View,
     /// The last of the player's moves that it has.
     pub own: Option<MoveId>,
+    /// The screen has used up this frame's steps on it, and adds no more until the program comes back for news.
+    pub is_spent: bool,
     /// It has the others' moves that were shown up to this one.
     others: u64,
     others_steps: u64,
@@ -32,7 +34,15 @@ pub(crate) struct Prediction {
 
 impl Prediction {
     pub fn on(base: View) -> Self {
-        Self { state: base.state().clone(), base, own: None, others: 0, others_steps: 0, moves: 0 }
+        Self {
+            state: base.state().clone(),
+            base,
+            own: None,
+            is_spent: false,
+            others: 0,
+            others_steps: 0,
+            moves: 0,
+        }
     }
 
     pub fn has_others(&self) -> bool {

@@ -206,6 +206,7 @@ impl Screen {
     /// The program has come back, so it has dealt with the news that it was given. Returns whether there was any.
     pub fn acknowledge(&mut self) -> bool {
         self.acknowledge_outcomes();
+        self.guess.iter_mut().for_each(|it| it.is_spent = false);
         std::mem::replace(&mut lock(&self.desk.tray).handled, self.told) != self.told
     }
 
@@ -300,6 +301,7 @@ impl Screen {
     }
 
     /// The state with the moves that are on their way. It begins none after so many `steps`, and then asks the engine.
+    /// Reading it again gives the same state, so that the reads of one frame fit together.
     pub fn predicted(&mut self, steps: u64) -> &State {
         let mut tray = lock(&self.desk.tray);
         tray.wants_guesses = true;
@@ -309,13 +311,14 @@ impl Screen {
         drop(tray);
         let (waiting, known) = (&self.waiting.0, self.guess.as_ref().and_then(|it| it.own));
         let new = waiting.range(waiting.partition_point(|it| Some(it.0) <= known)..);
-        if new.len() > 0 && self.view.module.is_some() {
+        let is_spent = self.guess.as_ref().is_some_and(|it| it.is_spent);
+        if new.len() > 0 && self.view.module.is_some() && !is_spent {
             let guess = self.guess.get_or_insert_with(|| Prediction::on(self.view.clone()));
             let module = guess.base.module.as_ref().expect("a guess rests on a loaded game");
             self.rules.take_if(|it| it.module().id() != module.id());
             let rules = self.rules.get_or_insert_with(|| module.instance());
             if !guess.add_own(rules, &self.desk.player, new, steps) {
-                lock(&self.desk.tray).needs_guess = true;
+                (guess.is_spent, lock(&self.desk.tray).needs_guess) = (true, true);
             }
         }
         self.guess.as_ref().map_or(self.view.state(), |it| &it.state)

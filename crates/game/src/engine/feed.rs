@@ -20,6 +20,8 @@ pub(super) struct Feed {
     pub last: Option<Cursor>,
     /// The state that the next changes are counted from.
     compared: Option<State>,
+    /// That of this batch's last view. A game that has left the stream ends its batch with no other.
+    shown: Option<State>,
     /// The last news with a cursor, or `Loaded`, has no view yet. That goes here.
     unviewed: Option<usize>,
 }
@@ -78,14 +80,14 @@ impl Feed {
         if self.compared.is_none() && view.replica.is_some() {
             self.compared = Some(view.state().clone());
         }
+        self.shown = Some(view.state().clone());
         self.parts.insert(self.unviewed.take().unwrap_or(self.parts.len()), Part::View(view));
     }
 
     /// Ends a batch at this view.
     pub fn finish(&mut self, view: Option<View>) -> VecDeque<Part> {
-        if let Some(view) = view {
-            let state = view.state().clone();
-            self.show(view);
+        view.into_iter().for_each(|it| self.show(it));
+        if let Some(state) = self.shown.take() {
             let changed = Vec::from_iter(self.compared.iter().flat_map(|it| state.changed(it)));
             if !changed.is_empty() {
                 self.compared = Some(state);

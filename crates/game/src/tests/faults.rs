@@ -200,3 +200,16 @@ fn each_news_comes_with_its_own_state_and_changes_name_every_entry_that_differs(
     }
     assert_eq!((drawn.count("turns"), screen.unsettled()), (legal, 0));
 }
+
+#[test]
+fn a_prediction_that_is_short_of_steps_stands_still_until_the_program_comes_back() {
+    let mut town = Town::new(&LEDGERS[0][0]);
+    let ann = town.join(1);
+    town.converge();
+    (1..=5).for_each(|it| _ = town.play(ann, &format!(r#"["put",{it}]"#)));
+    let screen = &mut town.peers[ann].screen;
+    for frame in 1..=5 {
+        assert_eq!([(); 3].map(|()| screen.predicted(1).count("turns")), [frame; 3]);
+        screen.acknowledge();
+    }
+}

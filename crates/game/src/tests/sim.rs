@@ -30,6 +30,8 @@ pub(super) struct Peer {
     pub news: Vec<Notice>,
     pub outcomes: Vec<(Bytes, Outcome)>,
     pub error: Option<GameError>,
+    /// The state as a program has it that reads again only what the news tells it to.
+    drawn: crate::State,
     /// Its program takes no news.
     pub is_busy: bool,
 }
@@ -202,7 +204,7 @@ impl Town {
         let screen = Screen::new(Player::new(&self.world, (id, None), id.0, outbox), opening, id.0);
         let manner = Manner { load, has_one_topic: false, is_stepwise: true, predicts: true };
         (own.start, own.due) = (Some(Start::Newest), Vec::new());
-        let (news, outcomes, error, is_busy) = Default::default();
+        let (news, outcomes, error, drawn, is_busy) = Default::default();
         Peer {
             engine: Engine::new(screen.desk.clone(), opening, manner),
             screen,
@@ -210,6 +212,7 @@ impl Town {
             news,
             outcomes,
             error,
+            drawn,
             is_busy,
         }
     }
@@ -390,10 +393,20 @@ impl Peer {
             let Some(notice) =
                 self.screen.next().unwrap_or_else(|it| self.error.replace(it).and(None))
             else {
-                return;
+                let untold = self.screen.view.state().changed(&self.drawn).next();
+                return assert_eq!(untold, None, "no news has named this change");
             };
-            if let News::Settled { json, outcome, .. } = &notice.news {
-                self.outcomes.push((json.clone(), outcome.clone()));
+            let state = self.screen.view.state();
+            match &notice.news {
+                News::Settled { json, outcome, .. } => {
+                    self.outcomes.push((json.clone(), outcome.clone()))
+                }
+                News::Changed(entries) => {
+                    assert_eq!(*entries, Vec::from_iter(state.changed(&self.drawn)));
+                    self.drawn = state.clone();
+                }
+                News::Loaded(_) | News::Patched(_) => self.drawn = state.clone(),
+                _ => {}
             }
             self.news.push(notice);
         }
