@@ -147,7 +147,7 @@ impl Game {
         for (replica, bytes) in first {
             let mut replica = Arc::new(replica);
             let begun = stage.on(&mut replica, |it, stage| match native {
-                Some(_) => it.migrate(stage, module, bytes.as_ref()),
+                Some(_) => it.migrate(stage, module, &crate::State::default(), bytes.as_ref()),
                 None => it.start(stage),
             });
             if !matches!(begun, Ok(Ok(()))) {

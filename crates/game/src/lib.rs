@@ -26,6 +26,7 @@ mod client;
 mod engine;
 mod envelope;
 mod error;
+mod fitness;
 mod game;
 mod inherit;
 mod library;

@@ -13,7 +13,7 @@ use crate::allowance::{Offer, Pools, RESULT_BYTE_STEPS, RULE_STEPS};
 use crate::envelope::{Body, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
 use crate::record::{Player, Record, pack};
-use crate::{Cursor, News, Outcome};
+use crate::{Cursor, News, Outcome, fitness};
 
 /// A reason is stored, and may quote what a player sent.
 const MAX_REASON_BYTES: usize = 200;
@@ -108,22 +108,25 @@ impl Replica {
     }
 
     /// Moves to a module, unless that or its migration is faulty. It then stays as it was, on every machine.
+    /// `before` is what the last module left, which is nothing in a stored game.
     pub fn migrate(
         &mut self,
         stage: &mut Stage,
         module: ModuleId,
+        before: &State,
         inherited: Option<&Bytes>,
     ) -> Result<Result<(), String>, Halt> {
-        let Manifest { version, tables, topics, .. } = match stage.library.judge(module)? {
+        let manifest = match stage.library.judge(module)? {
             Ok(rules) => rules.module().manifest().clone(),
             Err(why) => return Ok(Err(why)),
         };
+        let Manifest { version, ref tables, ref topics, .. } = manifest;
         let from = self.head.version;
         if version < from {
             return Ok(Err(format!(
                 "the world plays by version {from}, and this module is version {version}"
             )));
-        } else if hash_of_topics(&topics) != self.head.topics {
+        } else if hash_of_topics(topics) != self.head.topics {
             return Ok(Err(
                 "a patch must list the same topics as the rules before it, in the same order"
                     .into(),
@@ -131,12 +134,14 @@ impl Replica {
         }
         let mut next = self.clone();
         (next.head.module, next.head.version) = (module.0, version);
-        next.state.reshape(&tables);
+        next.state.reshape(tables);
         let ran = next.call(stage, Rule::Migrate(from, inherited), None, Limits::LARGE)?;
-        if let Err(why) = next.conclude(stage, ran, None) {
+        next.state.add_tables(tables);
+        let is_taken = ran.verdict == Verdict::Taken;
+        let fit = if is_taken { fitness::check(&next.state, before, &manifest) } else { Ok(()) };
+        if let Err(why) = fit.and_then(|()| next.conclude(stage, ran, None)) {
             return Ok(Err(format!("the migration to version {version} failed: {why}")));
         }
-        next.state.add_tables(&tables);
         *self = next;
         self.tell(stage, News::Patched(version));
         Ok(Ok(()))
@@ -144,7 +149,7 @@ impl Replica {
 
     /// Takes an activation that is new and has the owner's signature.
     pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
-        let result = self.migrate(stage, terms.module(), None)?;
+        let result = self.migrate(stage, terms.module(), &self.state.clone(), None)?;
         self.head.activation = terms.serial;
         let outcome = result.map_or_else(Outcome::Illegal, |()| Outcome::Taken);
         stage.notes.push(Note::Activated(terms.serial, outcome));

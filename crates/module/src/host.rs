@@ -8,6 +8,9 @@ use crate::instrument::layout::{BASE, FLOOR_BYTES, MARKS, PAGE};
 use crate::limits::*;
 use crate::{Failure, Memory, Showdown, State, Timer, Verdict, json, state};
 
+/// In JavaScript, the smallest entry that takes all of a rule's steps has about 50 kB.
+const LARGE_ENTRY_BYTES: usize = 32_000;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Import {
     Input,
@@ -70,6 +73,8 @@ pub struct Host {
     pub(crate) log: Vec<String>,
     /// With the price of the call that it came from.
     pub(crate) halt: Option<(Halt, u64)>,
+    /// The size and the key of the largest entry that it has read, if that is worth naming.
+    pub(crate) largest: Option<(usize, String)>,
 }
 
 impl Default for Host {
@@ -173,7 +178,20 @@ impl Host {
             told,
             log,
             halt: None,
+            largest: None,
         }
+    }
+
+    /// The likely cause if a rule has run out of steps, as words to add.
+    pub(crate) fn burden(&self) -> Option<String> {
+        let (bytes, key) = self.largest.as_ref()?;
+        let (size, (field, row)) = (bytes / 1000, names(key));
+        Some(match row {
+            None => {
+                format!("; it read all {size} kB of the field {field:.80}, so make that a table")
+            }
+            Some(_) => format!("; it read a row of {size} kB in {field:.80}, so split that"),
+        })
     }
 
     /// Answers the import `host.call`, given its six `i32` arguments and its `i64`.
@@ -215,7 +233,12 @@ impl Host {
                 let (key, state) = (guest.key(a, b)?, self.state()?);
                 let (field, row) = names(&key);
                 guest.walk(state, field, row, price::FORK_READ)?;
-                guest.give(c, d, state.store().get(&state::key(field, row)))
+                let value = state.store().get(&state::key(field, row));
+                let (bytes, given) = (value.map_or(0, <[u8]>::len), guest.give(c, d, value));
+                if bytes > self.largest.as_ref().map_or(LARGE_ENTRY_BYTES, |it| it.0) {
+                    self.largest = Some((bytes, key));
+                }
+                given
             }
             Import::Put => {
                 let key = guest.key(a, b)?;

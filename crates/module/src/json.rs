@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
@@ -10,33 +11,60 @@ use crate::limits::MAX_JSON_DEPTH;
 /// The text of `bytes`, if they are one JSON value that any screen can parse.
 pub(crate) fn checked(bytes: &[u8]) -> Result<&str, String> {
     let text = std::str::from_utf8(bytes).map_err(|_| "it is not UTF-8")?;
-    if depth(bytes) > MAX_JSON_DEPTH {
+    if Shape::of(bytes).depth > MAX_JSON_DEPTH {
         return Err(format!("it nests more than {MAX_JSON_DEPTH} deep"));
     }
     serde_json::from_str::<IgnoredAny>(text).map_err(|it| format!("it is not JSON: {it}"))?;
     Ok(text)
 }
 
-fn depth(json: &[u8]) -> usize {
-    let (mut now, mut most, mut in_string, mut bytes) = (0_usize, 0, false, json.iter());
-    while let Some(byte) = bytes.next() {
-        match (byte, in_string) {
-            (b'"', _) => in_string = !in_string,
-            (b'\\', true) => _ = bytes.next(),
-            (b'[' | b'{', false) => (now, most) = (now + 1, most.max(now + 1)),
-            (b']' | b'}', false) => now = now.saturating_sub(1),
-            _ => {}
-        }
-    }
-    most
+/// How much structure a JSON value has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shape {
+    /// How deep its arrays and objects nest.
+    pub depth: usize,
+    /// Their items and members. An empty one counts as having one.
+    pub parts: usize,
+    /// The members alone.
+    pub keys: usize,
 }
 
-/// The members of an object, or the items of an array under their indices.
-pub(crate) fn members(json: &str) -> Option<BTreeMap<String, &RawValue>> {
+impl Shape {
+    /// It takes any bytes.
+    pub fn of(json: &[u8]) -> Self {
+        let (mut shape, mut now, mut in_string) = (Self::default(), 0_usize, false);
+        let mut bytes = json.iter();
+        while let Some(byte) = bytes.next() {
+            match (byte, in_string) {
+                (b'"', _) => in_string = !in_string,
+                (b'\\', true) => _ = bytes.next(),
+                (b'[' | b'{', false) => {
+                    now += 1;
+                    (shape.depth, shape.parts) = (shape.depth.max(now), shape.parts + 1);
+                }
+                (b']' | b'}', false) => now = now.saturating_sub(1),
+                (b',', false) => shape.parts += 1,
+                (b':', false) => shape.keys += 1,
+                _ => {}
+            }
+        }
+        shape
+    }
+}
+
+/// The members of an object, or the items of an array under their indices. A name is not UTF-8 if it has half of a
+/// surrogate pair.
+pub(crate) fn raw_members(json: &str) -> Option<BTreeMap<Bytes, &RawValue>> {
     serde_json::from_str(json).ok().or_else(|| {
         let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-        Some(items.into_iter().enumerate().map(|(index, it)| (index.to_string(), it)).collect())
+        Some(items.into_iter().enumerate().map(|(at, it)| (at.to_string().into(), it)).collect())
     })
+}
+
+/// The same, if each name is text.
+pub(crate) fn members(json: &str) -> Option<BTreeMap<String, &RawValue>> {
+    let named = |(name, value): (Bytes, _)| Some((String::from_utf8(name.into()).ok()?, value));
+    raw_members(json)?.into_iter().map(named).collect()
 }
 
 /// The object with these members, whose values are JSON.

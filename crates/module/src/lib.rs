@@ -17,6 +17,7 @@ mod state;
 mod store;
 
 pub use host::Host;
+pub use json::Shape;
 pub use limits::Limits;
 pub use machine::{Compiled, Machine, Memory, Portable, Stop};
 pub use module::{Instance, Module, Prepared};

@@ -185,7 +185,9 @@ impl Program {
             }
         };
         if !matches!(host.verdict, Verdict::Failed(..)) && entry != Entry::Locate {
-            host.verdict = Verdict::Failed(failure, words + &self.place(machine, &functions)?);
+            let burden = host.burden().filter(|_| failure == Failure::Steps).unwrap_or_default();
+            let words = words + &self.place(machine, &functions)? + &burden;
+            host.verdict = Verdict::Failed(failure, words);
         }
         Ok(steps)
     }

@@ -194,8 +194,10 @@ impl State {
                 None => return Some(json::object(self.rows(field))),
             },
         };
-        path.try_fold(value, |value, name| Some(json::members(value)?.remove(name)?.get()))
-            .map(Into::into)
+        path.try_fold(value, |value, name| {
+            Some(json::raw_members(value)?.remove(name.as_bytes())?.get())
+        })
+        .map(Into::into)
     }
 
     /// The entries that were added, changed or removed since `older`, in order. It costs as much as they do.

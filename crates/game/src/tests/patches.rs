@@ -89,6 +89,37 @@ fn a_faulty_patch_is_refused_and_changes_nothing_even_if_it_is_published() {
 }
 
 #[test]
+fn a_patch_is_refused_if_its_rules_could_not_use_an_entry() {
+    let rules = |version: u32, tables: &str, more: &str| {
+        class(&format!(
+            r#"static version = {version}; static tables = [{tables}]; land = {{}}; names = {{}}; map = [];
+            start() {{
+              for (let at = 0; at < 30000; at++) this.land[at] = this.map.push(1, 2, 3);
+              this.names["😀"[0]] = this.names.ann = 1;
+            }}
+            {more}"#
+        ))
+    };
+    let (mut town, ann, _) = pair(&rules(1, "'land'", ""));
+    let telling =
+        "migrate(ctx, old) { super.migrate(ctx, old); this.log = [...this.map]; ctx.tell(1); }";
+    assert_refused(
+        town.activate(ann, &rules(1, "", ""), false),
+        r#"["land"], since it is too large"#,
+    );
+    assert_refused(
+        town.activate(ann, &rules(1, "'land', 'names'", ""), false),
+        "names cannot become a table",
+    );
+    force(&mut town, &OWNER, 1, &rules(2, "'land'", telling));
+    let mending = "migrate(ctx, old) { super.migrate(ctx, old); delete this.names['😀'[0]]; this.map.pop(); }";
+    assert_eq!(town.activate(ann, &rules(2, "'land', 'names'", mending), false), Outcome::Taken);
+    assert_eq!(town.read(ann, &["names"]), json!({"ann": 1}));
+    let is_of_patch = |it: &&crate::Notice| matches!(it.news, News::Told(_) | News::Patched(_));
+    assert_eq!(town.peers[ann].news.iter().filter(is_of_patch).count(), 1);
+}
+
+#[test]
 fn a_world_whose_start_fails_goes_on_under_mended_rules() {
     let (mut town, ann, bob) = pair(&counter(1, "start() { null.x; }"));
     add(&mut town, bob, 1);

@@ -155,3 +155,9 @@ fn a_store_that_no_rules_could_write_is_no_state() {
         assert!(State::try_from(store).is_err(), "{key:?}");
     }
 }
+
+#[test]
+fn a_key_with_half_of_a_surrogate_pair_hides_none_of_its_neighbours() {
+    let state = State::from_json(r#"{"names": {"\ud83d": 1, "b\u00f6b": [2, 3]}}"#).unwrap();
+    assert_eq!(state.value_at(&["names", "böb", "1"]).unwrap(), "3");
+}

@@ -153,3 +153,15 @@ fn a_move_that_is_refused_or_malformed_changes_nothing() {
     ));
     assert_eq!(game.text(), before);
 }
+
+#[test]
+fn a_rule_that_a_large_entry_has_cost_its_steps_names_that() {
+    let mut game = Playing::evaluating();
+    let fill = "this.t.a = this.l = Array.from({ length: 30000 }, (_, at) => ({ at }))";
+    assert_eq!(game.run("move", json!(["act", fill, 0]), Limits::LARGE).verdict, Verdict::Taken);
+    for (code, words) in
+        [("this.l.pop()", "kB of the field l, so make"), ("this.t.a.pop()", "kB in t")]
+    {
+        assert_has(&format!("{:?}", game.play(json!(["act", code, 0])).verdict), words);
+    }
+}
