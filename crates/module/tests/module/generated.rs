@@ -84,6 +84,9 @@ fn generate(seed: u64) -> (String, usize) {
         ")" if line == ")" => "",
         it if it.starts_with("(memory") => "(memory 2)",
         it if it.starts_with("table.copy") => "drop drop drop",
+        // The generator leaves the NaNs of these two as they come.
+        "f32.demote_f64" if seed.is_multiple_of(2) => "f32.demote_f64 call $one_f32",
+        "f64.promote_f32" if seed.is_multiple_of(2) => "f64.promote_f32 call $one_f64",
         it => it,
     });
     let parts = Vec::from_iter(lines).join("\n");
@@ -93,6 +96,8 @@ fn generate(seed: u64) -> (String, usize) {
     };
     let text = format!(
         r#"{IMPORTS} {parts} {table} (global $digest (mut i64) (i64.const 0))
+        (func $one_f32 (param f32) (result f32) (select (local.get 0) (f32.const nan) (f32.eq (local.get 0) (local.get 0))))
+        (func $one_f64 (param f64) (result f64) (select (local.get 0) (f64.const nan) (f64.eq (local.get 0) (local.get 0))))
         (func $absorb (param i64)
             (global.set $digest (i64.add (i64.mul (global.get $digest) (i64.const 1000003)) (local.get 0))))
         (func (export "init") (call $say (i32.const 0) «{MANIFEST}»))
