@@ -14,6 +14,6 @@ Serde cannot load a `u128` in a tagged enum from anything. Failing the rule that
 
 **The cost,** which was not timed: two walks of the value for each snapshot, timer and move, and one parse for each move.
 
-**Still open.** A snapshot that 427adc4f wrote from such a type lacks the information, and loads as it did there. The expected failure is `known_issue_a_skipped_field_that_release_427adc4f_saved_loads_as_it_was` in `crates/game/src/saving.rs`. Two variants of an untagged enum that hold the same data cannot be told apart.
+**Still open.** A snapshot that 427adc4f wrote from such a type lacks the information, and loads as it did there. The expected failure is `known_issue_a_skipped_field_that_release_427adc4f_saved_loads_as_it_was` in `crates/rules/tests/rules/patches.rs`. Two variants of an untagged enum that hold the same data cannot be told apart.
 
-**The tests.** The last five in `crates/game/tests/sessions/states.rs`.
+**The tests.** The last five in `crates/game/tests/sessions/states.rs`, at commit 01a52e50.

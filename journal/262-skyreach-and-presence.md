@@ -6,6 +6,6 @@
 
 **The fix.** They move the position, and can end a day or bring a snapshot.
 
-**The test.** `a_game_runs_in_a_world_with_presence` in [`desync.rs`](../examples/skyreach/tests/desync.rs).
+**The test.** `a_game_runs_in_a_world_with_presence` in `examples/skyreach/tests/desync.rs`, at commit 01a52e50.
 
 **The cost.** None.

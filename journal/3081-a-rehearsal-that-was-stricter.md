@@ -16,4 +16,4 @@ Those two, `unshift`, `splice`, `indexOf` and `lastIndexOf` now work on the arra
 
 **An option that was dropped.** A migration could fail whenever its rehearsal does. That would be alike at all players, but would break every migration that uses `v8.serialize`, also those with no constant.
 
-**Test.** "a constant that a migration stores and then changes…" in [`state.test.ts`](../bindings/node/test/state.test.ts) has a case for each, and "a migration searches a long array…" bounds the time.
+**Test.** "a constant that a migration stores and then changes…" in `bindings/node/test/state.test.ts`, at commit 01a52e50, has a case for each, and "a migration searches a long array…" bounds the time.
