@@ -35,7 +35,7 @@ misses and a slowest delivery of 5.2 s, and seed 7703 one of 4.6 s (`e950ffd`). 
 
 ### Before and after the defences
 
-The same with `--seconds 30`, on seeds 8300 to 8302, alternately on an idle machine. `e01d32d` is before this round of work against
+The same with `--seconds 30`, on seeds 8300 to 8302, alternately on an idle machine. `e01d32d` is before these defences against
 [cheaters](../docs/security.md), and before the new catch-up too. Neither had a violation or a miss.
 
 | Commit | p99 (ms) | Slowest | Mean upload | p99 peer's |

@@ -1,0 +1,47 @@
+# Earlier releases on real peers, and the price of doing without a beacon
+
+The manual keeps only the latest figures, and only the design that was chosen. These comparisons stood in it at commit 01a52e50.
+
+## Real peers
+
+"The last release" is `9709835`. [The benchmarks](../docs/benchmarks.md#real-peers) give the command and the workload.
+
+These runs are on one machine of 32 cores (AMD EPYC), with real joins and 30 s of load. They keep about three quarters of the cores busy. *Stolen* cores are those that the machine's other tenants took.
+The two rows of 240 peers ran in turn, under the same harness.
+
+| Peers | Commit | Seeds | p50 (ms) | p99 (ms) | Calls accepted | Hung calls | Upload | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| 240 | `058a7aa` | 18201 to 18203 | 892; 730; 1,042 | **3,736; 1,413; 2,220** | 98.0%; 100%; 100% | 49; 0; 0 | 2.27; 2.13; 2.23 | 1.2; 0.1; 1.9 |
+| 240 | The earlier `ad24e1c` | 18201 to 18203 | 1,376; 1,005; 1,029 | 3,732; 2,090; 1,928 | 99.9%; 100%; 100% | 129; 0; 0 | 2.16; 2.25; 2.26 | 4.2; 0.2; 0.6 |
+| 175 | `6588a15` | 14201 to 14203 | 664; 702; 691 | **875; 948; 988** | 100% | 0 | 2.28; 2.23; 2.30 | 0.6; 0.9; 0.3 |
+| 175 | The last release, `9709835` | 7501 to 7503 | 5,281; 5,571; 4,962 | 14,534; 14,796; 16,923 | 24%; 26%; 30% | Over 15,000 | 8.5; 7.9; 6.5 | 0.1; 0; 0 |
+
+Only the third row passed the scenario's conditions. The runs of 240 peers had no miss. One run of the last release broke a promise, and which was not recorded. [The journal](1601-two-hundred-peers-and-a-lull.md) has runs of 200 peers.
+
+These runs of 175 peers compare two commits in turn on such a machine, with the seeds 31001 to 31003 and without link-time optimisation. All passed the scenario's conditions. Every call was accepted, none hung, and no run had a miss.
+
+| Commit | p50 (ms) | p99 (ms) | Upload | Stolen |
+|---|---|---|---|---|
+| `427adc4f` | 646; 647; 632 | **833; 822; 881** | 2.38; 2.33; 2.35 | 0.7; 0.3; 0.2 |
+| The later `b69accee` | 690; 656; 642 | **912; 826; 830** | 2.35; 2.35; 2.35 | 1.3; 0.3; 0.3 |
+
+On a busier host, `f4b73980`, which lies between the two, had a p99 of 1,032, 1,101 and 1,427 ms with 1.7, 1.1 and 5.8 cores stolen. The last of those runs failed the conditions.
+
+Two runs of `9709835` with 1,000 peers kept their machines 75% busy. Their p50 was 6,079 and 6,153 ms, and their p99 17,150 and 19,205 ms. They accepted 44% and 50% of the calls, with uploads of 6.6 and 6.0, and failed.
+
+## A beacon
+
+[The draw](../docs/math.md#the-draw) of a council takes the chain's hash for its seed, which liars can grind.
+
+A seed mixed from seats' unique signatures (RANDAO) leaves liars only a few bits, by withholding. A draw then needs
+10⁻¹⁵, which is 10⁻⁶ over a year's 500,000 draws with 11 bits to spare. For the stalest council:
+
+| Seats | Seed | f | q when fresh | No quorum after an outage of 35% | 38% | 40% |
+|---|---|---|---|---|---|---|
+| 1,024 | Beacon | 180 | 603 (58.9%) | 3 × 10⁻⁴ | 0.08 | 0.45 |
+| 1,024 | Chain | 218 | 622 (60.7%) | 0.02 | 0.47 | 0.89 |
+| **2,048** | **Chain** | **352** | **1,201 (58.6%)** | **4 × 10⁻⁸** | **0.009** | **0.34** |
+| 2,048 | Beacon | 305 | 1,177 (57.5%) | 2 × 10⁻¹¹ | 0.0001 | 0.05 |
+
+At equal risk a beacon would save [about a quarter of the seats](1281-hubs-a-few-at-a-time.md#a-lot-that-cannot-be-ground). Twice the seats buy more than it would, and need no second protocol, with its turns and its bits to count. They cost twice the votes,
+128 more bytes in each proof, and 1 ms more to check one.
