@@ -434,7 +434,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
           description: |
-            `not_delivered`: the peer has not reached that position. `desync`: it was stored, but the
+            `not_delivered`: the peer has not reached that position. `lost`: it is a lost gap's place. `desync`: it was stored, but the
             game's state has differed from the world's; get a snapshot and go on from there.
             `given_up`, `unknown_history`, `checksum_needed`: the state is not known to be of the history that stands.
           content: *error

@@ -64,6 +64,12 @@ fn a_stream_ends_at_a_lost_gap_on_every_route_and_no_reconnection_passes_it() {
 fn a_reader_goes_on_from_a_snapshot_at_the_very_end_of_its_gap() {
     let (_world, peer, gap) = peer_with_a_gap();
     let through = gap["through"].as_u64().unwrap();
+    let at_gap = format!("PUT /v1/snapshots/{}", gap["place"].as_str().unwrap());
+    peer.call(&at_gap, &[], b"a state that lacks those events").is_error(
+        409,
+        "lost",
+        "lacks events",
+    );
     peer.call(&format!("PUT /v1/snapshots/{through}"), &[], b"state").ok();
     let snapshot = peer.get(&format!("/v1/snapshot?at_least={through}"));
     let place = snapshot.headers["murmuration-place"].to_str().unwrap();

@@ -962,7 +962,8 @@ fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_call
     let mut stream = bob.subscribe(Position(0));
     stream.allow_gaps();
     let load = |place: Bookmark| {
-        bob.put_snapshot(place, "state").wait().unwrap();
+        let checksum = place.checksum.filter(|_| !place.is_past_a_gap());
+        bob.put_snapshot(Bookmark { checksum, ..place }, "state").wait().unwrap();
         bob.snapshot(place.position).wait().unwrap().map(|it| it.bookmark())
     };
     let [at_the_start, after_it] = [start, start + 1].map(|position| {
@@ -998,6 +999,6 @@ fn a_snapshot_that_is_not_handed_out_does_not_keep_a_game_from_a_later_one() {
     let bob = game.enter("bob", Some(&cat));
     let mut stream = bob.subscribe(Position(0));
     next_item(&mut stream).unwrap();
-    bob.put_snapshot(stream.bookmark(), "state").wait().unwrap();
+    bob.put_snapshot(Bookmark { checksum: None, ..stream.bookmark() }, "state").wait().unwrap();
     until(|| bob.snapshot(stream.position()).wait().unwrap().is_some());
 }
