@@ -1128,7 +1128,7 @@ components:
   schemas:
     Settings:
       type: object
-      description: docs/settings.md explains each.
+      description: docs/owner.md explains each.
       properties:
         publisher_bytes_per_s: { type: integer }
         capacity_bytes_per_s: { type: integer }

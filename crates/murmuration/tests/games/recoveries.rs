@@ -712,7 +712,7 @@ fn restart(game: &Game, ann: Node) -> Node {
     game.start("backup", None)
 }
 
-/// docs/backups.md advises this for a lone host, and says that the positions are used again.
+/// docs/operations.md advises this for a lone host, and says that the positions are used again.
 fn resume_in_a_restored_backup(
     save: fn(Bookmark) -> Bookmark,
     meanwhile: impl Fn(&Game, Node) -> Node,
