@@ -1,6 +1,6 @@
-# Earlier releases on real peers, and the price of doing without a beacon
+# Earlier measurements, and the price of doing without a beacon
 
-The manual keeps only the latest figures, and only the design that was chosen. These comparisons stood in it at commit 01a52e50.
+The manual keeps only the latest figures, and only the design that was chosen. These passages stood in it at commit 01a52e50.
 
 ## Real peers
 
@@ -45,3 +45,22 @@ A seed mixed from seats' unique signatures (RANDAO) leaves liars only a few bits
 
 At equal risk a beacon would save [about a quarter of the seats](1281-hubs-a-few-at-a-time.md#a-lot-that-cannot-be-ground). Twice the seats buy more than it would, and need no second protocol, with its turns and its bits to count. They cost twice the votes,
 128 more bytes in each proof, and 1 ms more to check one.
+
+## Predicted and observed misses
+
+[The math](../docs/math.md#predicted-against-observed) has the method and the plot.
+
+- The observed chances span nearly four decades, from 10⁻¹ to 2 × 10⁻⁵, and **all are on the safe side**.
+- The bound is loose. For any peer, it runs 11 to 18 rounds later than what was seen, and is still 1 wherever there was a miss.
+- Its main term, for one straggler, one round and one parcel, is a sharper test. Only at 30% loss are there misses left once it starts to
+  fall. It is then 11 or more times too high, and falls faster than they do. [Its first form](71-the-council-for-users.md) was too low there.
+- The longest waves took 1.5, 1.8, 1.9 and 3.8 rounds, of the W = 7.6 allowed. That is 3,000 deliveries, so it supports the first
+  assumption to about one in a thousand, and no further, and only at this size.
+- At 20% and 30% loss the vote itself is slow, and rounds are delivered in bursts: 608 and 242 of them, for 1,100 rounds. That delays acceptance, which the bound does not cover.
+
+## Backdated bids
+
+In the `stamp_past` runs, which used an earlier form of the vote, cheaters tried 1 to 16
+rounds evenly. Among 1,000 peers they gained up to 4 rounds. Among 10,000, where they keep every round contested, 2,915 bids were
+delivered 1 to 3 rounds back, 829 4 to 6 back, and 44 7 to 9 back. With all the ways together, a few went as far as 13 back. So they gained **up to 1.4 s**,
+counting the tick.

@@ -201,7 +201,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1080](1080-a-digest-of-every-output.md) | A digest of every output, and pinned bytes | Yes |
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
-| [1103](1103-earlier-releases-and-a-beacon.md) | Earlier releases on real peers, and what a beacon would save | As history |
+| [1103](1103-earlier-releases-and-a-beacon.md) | Earlier measurements of real peers, misses and backdated bids, and what a beacon would save | As history |
 | [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
 | [1303](1303-a-check-of-clients.md) | A check of clients, gateways and prediction | Yes |
 
