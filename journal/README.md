@@ -816,3 +816,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
 - [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
 - [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
+- [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen

@@ -120,6 +120,23 @@ fn a_patch_is_refused_if_its_rules_could_not_use_an_entry() {
 }
 
 #[test]
+fn what_changes_just_before_a_game_gets_stuck_is_news_too() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    town.converge();
+    let away = town.peers.remove(bob);
+    add(&mut town, ann, 1);
+    town.converge();
+    assert_eq!(town.activate(ann, &VERSIONS[1], false), Outcome::Taken);
+    town.peers.push(away);
+    crate::library::BROKEN.set(Some(ModuleId::of(&VERSIONS[1])));
+    town.work(bob, usize::MAX);
+    crate::library::BROKEN.set(None);
+    assert!(town.peers[bob].waits_for(Wait::Rules).is_some());
+    assert_eq!(town.read(bob, &["sum"]), 1);
+    assert!(town.peers[bob].news.iter().any(|it| matches!(it.news, News::Changed(_))));
+}
+
+#[test]
 fn a_world_whose_start_fails_goes_on_under_mended_rules() {
     let (mut town, ann, bob) = pair(&counter(1, "start() { null.x; }"));
     add(&mut town, bob, 1);
