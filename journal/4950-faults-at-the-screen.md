@@ -45,6 +45,6 @@ An activation is refused if it leaves such an entry, unless the last module had 
 - 40 kills of a Node.js member that played and exported through five patches lost and doubled no move and no news.
 - So did an I/O error, a kill or a full disk at each of the outbox's first calls. A move whose call had failed never had a turn.
 - The last release's tutorial came across with two players, both by the manual's steps and after a refusal.
-- Of 41 odd but valid JSON values, each reached a rule as any parser reads it, or was refused.
+- Of 41 odd but valid JSON values, each reached a rule as JavaScript reads it, or was refused.
 
 A changed `migrate` under the same version is still skipped. Comparing the two modules' migrations would refuse a harmless edit, and its owner would then raise the version and migrate twice.
