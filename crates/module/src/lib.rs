@@ -4,6 +4,8 @@
 //! changes on every machine, or else that machine gives a [`MachineError`] and no outcome.
 #![doc = include_str!("../abi.md")]
 
+#[cfg(feature = "wasmtime")]
+mod cache;
 mod host;
 mod instrument;
 mod json;

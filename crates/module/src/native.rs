@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
-use wasmtime::{Cache, CacheConfig, Caller, Config, Engine, Func, Trap, TypedFunc, WasmBacktrace};
+use wasmtime::{Caller, Config, Engine, Func, Trap, TypedFunc, WasmBacktrace};
 
+use crate::cache::Cached;
 use crate::instrument::layout::BASE;
 use crate::{Compiled, Host, Machine, MachineError, Stop};
 
@@ -28,8 +29,6 @@ static ENGINE: LazyLock<Result<Engine, MachineError>> = LazyLock::new(|| {
         // An access needs no check of its own if its offset, which includes `BASE`, is within the guard.
         config.memory_guard_size(2 * u64::from(BASE));
     }
-    // This is Wasmtime's folder in the user's cache. A machine that has none compiles in each process.
-    config.cache(Cache::new(CacheConfig::new()).ok());
     Engine::new(&config).map_err(trouble)
 });
 
@@ -49,6 +48,10 @@ pub(crate) fn compile(code: &[u8]) -> Result<wasmtime::Module, MachineError> {
     if let Some(module) = &*slot {
         return Ok(module.clone());
     }
+    let cached = Cached::of(engine, code);
+    if let Some(module) = cached.as_ref().and_then(|it| it.load(engine)) {
+        return Ok(slot.insert(module).clone());
+    }
     // One core is left to the peer, and the threads end with the work.
     let threads = std::thread::available_parallelism().map_or(1, |it| (it.get() - 1).clamp(1, 8));
     let pool = rayon::ThreadPoolBuilder::new()
@@ -59,6 +62,8 @@ pub(crate) fn compile(code: &[u8]) -> Result<wasmtime::Module, MachineError> {
         .map_err(trouble)?
         .install(|| wasmtime::Module::new(engine, code))
         .map_err(trouble)?;
+    // A cache that cannot be written costs only time.
+    _ = cached.map(|it| it.store(&module));
     Ok(slot.insert(module).clone())
 }
 
