@@ -502,6 +502,7 @@ paths:
         Answers once the move has had its turn, and `/v1/state` includes it. A move is an event, so its errors and
         keys are those of `POST /v1/events`: after 504 or a broken connection, repeat the call with the same
         `Idempotency-Key`, and the move has one turn. In a game with topics, the daemon plays in the first.
+        A move that the allowances put off is made again as a new event, up to 20 times, and the answer is that of the last.
       parameters:
         - name: after
           in: query
@@ -563,10 +564,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [position, hash, time_ms, cursor, value]
+                required: [position, hash, current_hash, time_ms, cursor, value]
                 properties:
                   position: { $ref: "#/components/schemas/Position" }
-                  hash: { type: string, description: "Of the whole state. It is the same at every peer that has reached this position and fired the same timers." }
+                  hash: { type: string, description: "Of the whole state as this position left it. It is the same at every peer." }
+                  current_hash: { type: string, description: "The same, with the timers that have fired since that position, as `value` has them." }
                   time_ms: { $ref: "#/components/schemas/WorldTime" }
                   cursor:
                     $ref: "#/components/schemas/NewsCursor"

@@ -88,12 +88,13 @@ describe("generated rules", { concurrency: true, timeout: 600_000 }, () => {
     }
     await openGame(pages[1], host.printed.link);
 
+    // A hash covers the timers that come before its position, so one more event follows them.
+    await ask(host, "moves", { method: "POST", body: "0" });
     const { position } = await host.status();
     assert(position >= BURSTS * MOVES_EACH);
     const atPage = (page) => page.evaluate(() => `${game.position} ${game.hash}`);
     const atMember = (member) => ask(member, "state?path=total").then((it) => `${it.position} ${it.hash}`);
     let all;
-    // They differ while the last timers fire.
     const agree = async () => new Set((all = await Promise.all([atMember(host), atMember(guest), ...pages.map(atPage)]))).size === 1;
     await until(agree).catch(() => assert.fail(`seed ${seed}: ${all.join(", ")}`));
     assert.match(all[0], new RegExp(`^${position} [0-9a-f]{64}$`));

@@ -1,6 +1,6 @@
 //! A world's whole game: a replica for each of its topics, or else one. It decides when a snapshot is due.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub(crate) struct Game {
     next_timers: Vec<Option<TimerId>>,
     timers: BTreeSet<(TimerId, usize)>,
     last_snapshot: LastSnapshot,
+    /// The replicas in which timers have fired since the last position, as that left them.
+    before_timers: BTreeMap<usize, Arc<Replica>>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -111,10 +113,17 @@ impl Stage<'_> {
 
 impl Game {
     fn new(replicas: Vec<Arc<Replica>>, clock: Clock) -> Self {
-        let (last_snapshot, timers) = Default::default();
+        let (last_snapshot, timers, before_timers) = Default::default();
         let next_timers = vec![None; replicas.len()];
-        let mut game =
-            Self { replicas, clock, time_ms: clock.time_ms, next_timers, timers, last_snapshot };
+        let mut game = Self {
+            replicas,
+            clock,
+            time_ms: clock.time_ms,
+            next_timers,
+            timers,
+            last_snapshot,
+            before_timers,
+        };
         (0..game.replicas.len()).for_each(|it| game.note_timers(it));
         game.note_snapshot();
         game
@@ -165,6 +174,11 @@ impl Game {
         self.place_of(topic).map(|it| &self.replicas[it])
     }
 
+    /// A replica as the last position left it, if timers have fired in it since.
+    pub fn before_timers(&self, topic: Option<&Topic>) -> Option<Arc<Replica>> {
+        self.before_timers.get(&self.place_of(topic)?).cloned()
+    }
+
     /// A game with no topics takes every event.
     fn place_of(&self, topic: Option<&Topic>) -> Option<usize> {
         let found = self.replicas.binary_search_by_key(&topic, |it| it.topic.as_ref()).ok();
@@ -180,6 +194,7 @@ impl Game {
     pub fn activate(&mut self, stage: &mut Stage, terms: Terms) -> Result<(), Halt> {
         _ = stage.library.judge(terms.module())?;
         let time_ms = self.clock.time_ms;
+        self.before_timers.clear();
         for place in 0..self.replicas.len() {
             stage.on(&mut self.replicas[place], |it, stage| {
                 it.head.time_ms = time_ms;
@@ -216,6 +231,7 @@ impl Game {
         };
         stage.library.get(self.replicas[place].module())?;
         self.time_ms = self.time_ms.max(id.0);
+        self.before_timers.entry(place).or_insert_with(|| self.replicas[place].clone());
         stage.on(&mut self.replicas[place], |it, stage| it.fire(stage, id))?;
         self.note_timers(place);
         Ok(true)
@@ -272,6 +288,7 @@ impl Game {
             });
         }
         (self.clock.position, self.clock.time_ms, self.time_ms) = (position, time_ms, time_ms);
+        self.before_timers.clear();
         self.last_snapshot.log_bytes_since += EVENT_BYTES + payload.len() as u64;
         // With a snapshot of the new version, newcomers need the old module no more.
         let is_snapshot_due = position == self.clock.rescued_at

@@ -26,6 +26,11 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Whether the allowances had no steps for a move that no session made. It has changed nothing, and can be made again.
+    pub fn is_put_off(&self) -> bool {
+        matches!(self, Self::Illegal(reason) if reason == crate::replica::PUT_OFF)
+    }
+
     /// The cause and the place, if the rule panicked, threw or passed a limit.
     pub fn failure(&self) -> Option<&str> {
         let Self::Illegal(reason) = self else { return None };

@@ -19,6 +19,8 @@ use crate::{Cursor, News, Outcome};
 const MAX_REASON_BYTES: usize = 200;
 /// All that is stored of a failure, since its words may differ between machines.
 pub(crate) const FAILED: &str = "the rules failed on this move";
+/// The reason of a move that was short of steps, and that no session will send again.
+pub(crate) const PUT_OFF: &str = "the world has no steps to spare for this move now; make it again";
 
 /// A clone shares the record and the state.
 #[derive(Clone, Debug)]
@@ -264,7 +266,7 @@ impl Replica {
         let illegal =
             |it: &str| Outcome::Illegal(it[..it.floor_char_boundary(MAX_REASON_BYTES)].into());
         let stored = match ran.as_ref().map(|it| &it.verdict) {
-            None => illegal("the world has no steps to spare for this move now; make it again"),
+            None => illegal(PUT_OFF),
             Some(Verdict::Taken) => Outcome::Taken,
             Some(Verdict::Refused(reason)) => illegal(reason),
             Some(Verdict::Malformed) => illegal("that is not a move of this game"),

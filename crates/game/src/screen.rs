@@ -35,6 +35,8 @@ pub struct Opening {
 #[derive(Clone, Debug, Default)]
 pub struct View {
     pub(crate) replica: Option<Arc<Replica>>,
+    /// The same as `position` left it, if timers have fired since.
+    pub(crate) before_timers: Option<Arc<Replica>>,
     pub(crate) module: Option<Module>,
     pub(crate) position: Position,
     pub(crate) time: Duration,
@@ -57,9 +59,14 @@ impl View {
         self.time
     }
 
-    /// The hash of the state, the timers and all else that peers agree on. It is the same at every peer that has
-    /// had the same events and timers.
+    /// The hash of the state, the timers and all else that peers agree on, as its position left them. It is the same at
+    /// every peer.
     pub fn hash(&self) -> [u8; 32] {
+        self.before_timers.as_ref().map_or_else(|| self.current_hash(), |it| it.hash())
+    }
+
+    /// The same, with the timers that have fired since that position, as [`state`](Self::state) has them.
+    pub fn current_hash(&self) -> [u8; 32] {
         self.replica.as_ref().map_or([0; 32], |it| it.hash())
     }
 

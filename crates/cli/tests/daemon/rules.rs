@@ -12,7 +12,7 @@ const MARKET: &str = r#"
 import { Game, Illegal } from "murmuration-peer";
 
 export default class Market extends Game {
-  static moves = { claim: ["integer"], count: [], crash: [], auction: [] };
+  static moves = { claim: ["integer"], count: [], crash: [], auction: [], tick: [], toil: [] };
   static tables = ["land"];
   land = {};
   turns = 0;
@@ -27,6 +27,8 @@ export default class Market extends Game {
   crash() { this.turns = -1; null.field; }
   auction(ctx) { ctx.showdown({ name: "lot", commitMs: 5000, revealMs: 5000 }, "close"); }
   close(ctx) { this.bids = Object.values(ctx.revealed.values); }
+  tick(ctx) { this.turns += 1; ctx.after(100, "tick"); }
+  toil() { for (let i = 0; i < 45000; i++); this.turns += 1; }
 }
 "#;
 
@@ -78,7 +80,7 @@ impl Peer {
     fn reaches(&self, other: &Peer) {
         let of = |peer: &Peer| {
             let state = peer.state("").ok();
-            ["position", "hash", "value"].map(|it| state[it].clone())
+            ["position", "hash", "current_hash", "value"].map(|it| state[it].clone())
         };
         eventually("the states are equal", || (of(self) == of(other)).then_some(()));
     }
@@ -199,6 +201,45 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
     );
     let (known, _) = cursor.rsplit_once('-').unwrap();
     assert!(peer.news(&format!("after={known}-00000000")).eq([lost]));
+}
+
+#[test]
+fn a_position_has_one_hash_while_timers_fire() {
+    let world = World::with_market("--friends");
+    let peer = world.found("a").playing();
+    peer.play(json!(["tick"]));
+    let first = peer.state("path=turns").ok();
+    let later = |peer: &Peer| {
+        let is_later = |it: &Value| it["value"].as_u64() > first["value"].as_u64();
+        eventually("a timer fires", || Some(peer.state("path=turns").ok()).filter(is_later))
+    };
+    let guest = world.join("b", &peer).playing();
+    for state in [later(&peer), later(&guest)] {
+        assert_eq!((&state["position"], &state["hash"]), (&first["position"], &first["hash"]));
+        assert_ne!(state["current_hash"], first["current_hash"]);
+    }
+    peer.play(json!(["count"]));
+    assert_ne!(peer.state("").ok()["hash"], first["hash"]);
+}
+
+#[test]
+fn heavy_moves_that_are_put_off_each_have_one_turn() {
+    let world = World::with_market("--friends");
+    let peer = world.found("a").playing();
+    let play_all = || {
+        std::thread::scope(|scope| {
+            let peer = &peer;
+            let call =
+                |key: u32| scope.spawn(move || peer.play_as(&key.to_string(), json!(["toil"])));
+            Vec::from_iter(
+                Vec::from_iter((0..48).map(call)).into_iter().map(|it| it.join().unwrap()),
+            )
+        })
+    };
+    let turns = play_all();
+    assert!(turns.iter().all(|it| it["ok"] == true), "{turns:?}");
+    assert_eq!(play_all(), turns);
+    assert_eq!(peer.state("path=turns").ok()["value"], 48);
 }
 
 #[test]

@@ -194,6 +194,7 @@ impl Engine {
         let module = self.library.get(replica.module()).ok()?.module().clone();
         let time = self.time.max(Duration::from_millis(game.time_ms));
         Some(View {
+            before_timers: game.before_timers(self.topic.as_ref()),
             replica: Some(replica),
             module: Some(module),
             position: game.clock.position,

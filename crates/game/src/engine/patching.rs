@@ -130,7 +130,16 @@ impl Engine {
         let has_never_started = native.is_none() && self.desk.player.world.module().is_some();
         let replays = rescue || (stuck.cause == Cause::NoRules && has_never_started);
         if !replays && (stuck.cause != Cause::NoRules || stuck.has_moves) {
-            return Err(if stuck.cause == Cause::NoRules { UNCOVERED } else { STUCK }.into());
+            return Err(match stuck.cause {
+                Cause::NoRules => UNCOVERED.into(),
+                Cause::Lacks(id) => format!(
+                    "activate the module {id} first, if you have its file. Without it {STUCK}"
+                ),
+                Cause::Machine => format!(
+                    "mend this machine and restart its peer, or activate at another. Here {STUCK}"
+                ),
+                Cause::Differs(_) => STUCK.into(),
+            });
         }
         Ok((
             stuck.serial,

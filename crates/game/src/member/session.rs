@@ -107,6 +107,7 @@ impl JsonSession {
         let replica = game.replica(Some(topic)).filter(|it| it.topic.is_some())?.clone();
         let module = self.view().module.clone().filter(|it| it.id() == replica.module());
         Some(View {
+            before_timers: game.before_timers(Some(topic)),
             replica: Some(replica),
             module,
             position: game.clock.position,

@@ -14,13 +14,13 @@ use murmuration_game::{Activation, Field, GameError, Outcome, View, Wait};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::runner::{Board, Order};
 use crate::api::publish::Source;
 use crate::api::request::{self, Upload};
 use crate::api::{Api, ApiError, Shared};
-use crate::{Payload, Problem, Turn};
+use crate::{Accepted, Payload, Problem, Turn};
 
 /// Room for a showdown's name and value.
 const MAX_COMMITMENT_BYTES: usize = 16 << 10;
@@ -30,6 +30,10 @@ const MAX_ACTIVATION_BYTES: usize = MAX_MODULE_BYTES / 3 * 4 + 4096;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A migration may be long, and runs twice.
 const ACTIVATION_PATIENCE: Duration = Duration::from_secs(300);
+/// A move that the allowances put off is made again after about this long, in which the common pool gains half its size.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Each try is an event, so a caller that floods the world is refused in the end.
+const MOST_RETRIES: usize = 20;
 /// A row's name in JSON takes up to this much more than its key in the store.
 const ROW_BYTES: usize = 24;
 
@@ -72,6 +76,21 @@ impl Api {
                 let why = waiting.as_ref().map_or("it is behind its peer", |it| &it.1);
                 ApiError::unavailable("game_waits", format!("the game is not ready: {why}"))
             }
+        })
+    }
+
+    async fn outcome_of(&self, accepted: &Accepted) -> Result<Outcome, ApiError> {
+        let position = Position(accepted.position);
+        let event = accepted.id.parse().expect("an event's ID can be read back");
+        let outcome = self.consult(|board| {
+            let passed = || (board.passed >= position).then_some(Outcome::Forgotten);
+            board.feed.outcome(position, event).cloned().or_else(passed)
+        });
+        outcome.await.map_err(|refusal| {
+            let why = refusal.problem.message;
+            not_known(format!(
+                "the move is at position {position}, and its outcome is not known yet; {why}"
+            ))
         })
     }
 
@@ -136,20 +155,24 @@ pub(in crate::api) async fn play(
         None => refusal,
     })?;
     api.recall(key, after);
-    let accepted = api.publish(&caller, Post { topic, payload: json }, key, is_key_new)?.await?;
-    let position = Position(accepted.position);
-    let event = accepted.id.parse().expect("an event's ID can be read back");
-    let outcome = api.consult(|board| {
-        let passed = || (board.passed >= position).then_some(Outcome::Forgotten);
-        board.feed.outcome(position, event).cloned().or_else(passed)
-    });
-    let outcome = outcome.await.map_err(|refusal| {
-        let why = refusal.problem.message;
-        not_known(format!(
-            "the move is at position {position}, and its outcome is not known yet; {why}"
-        ))
-    })?;
-    Ok(turn(outcome, position, Some(accepted.id)))
+    let (post, seen) = (Post { topic, payload: json }, api.game.board.borrow().passed);
+    let mut accepted = api.publish(&caller, post.clone(), key, is_key_new)?.await?;
+    for _ in 0..MOST_RETRIES {
+        let position = Position(accepted.position);
+        if !api.outcome_of(&accepted).await?.is_put_off() {
+            break;
+        }
+        // Each try's key follows from the last one's event, so a repeated call finds the same tries and adds none.
+        let next = blake3::derive_key("murmuration move again", accepted.id.as_bytes());
+        if position > seen {
+            sleep(RETRY_AFTER / 2 + RETRY_AFTER * next[0].into() / 256).await;
+        }
+        let next = hex::encode(next);
+        let key = key.and(Some(next.as_bytes()));
+        api.recall(key, Some(position.0));
+        accepted = api.publish(&caller, post.clone(), key, false)?.await?;
+    }
+    Ok(turn(api.outcome_of(&accepted).await?, Position(accepted.position), Some(accepted.id)))
 }
 
 #[derive(Deserialize)]
@@ -196,9 +219,9 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
         };
         let (position, hash, time_ms) =
             (view.position(), hex::encode(view.hash()), view.time().as_millis());
-        let mut json = value;
+        let (current, mut json) = (hex::encode(view.current_hash()), value);
         json.insert_str(0, &format!(
-            r#"{{"position":{position},"hash":"{hash}","time_ms":{time_ms},"cursor":"{cursor}","value":"#
+            r#"{{"position":{position},"hash":"{hash}","current_hash":"{current}","time_ms":{time_ms},"cursor":"{cursor}","value":"#
         ));
         json.push('}');
         Ok::<_, ApiError>(room.hold(json))
