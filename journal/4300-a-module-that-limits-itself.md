@@ -46,11 +46,12 @@ The last is the weak spot: one such rule took 650 ms. Only the owner's module ca
 
 ## Compiling
 
-Wasmtime with only Cranelift, its cache and parallel compiling took 7.3 minutes of processor time to build, and 74 s on ten cores. Cranelift is built at `opt-level = 1` with no assertions in the dev profile. A Rust module of 705 kB then compiled in 0.9 s on three busy cores, and came from wasmtime's own disk cache in 40 to 70 ms.
+Wasmtime with only Cranelift, its cache (which [4910](4910-trying-to-split-a-module.md) replaced) and parallel compiling took 7.3 minutes of processor time to build, and 74 s on ten cores. Cranelift is built at `opt-level = 1` with no assertions in the dev profile. A Rust module of 705 kB then compiled in 0.9 s on three busy cores, and came from wasmtime's own disk cache in 40 to 70 ms.
 That cache is in the user's own folder, and is trusted as the program is. The source of JavaScript rules is input and not code, so all such games share one entry.
 
 ## Tests
 
 `wasm-smith` makes 150 modules. Each function gives the same verdict, steps and root in a new instance, a used one and wasmi, and half of the modules are also compared with what they compute uninstrumented.
+A longer run found one difference from the uninstrumented module, which was the test's: the generator does not make the NaN of `f32.demote_f64` canonical, and the instrumenting does. With that mended, 3,000 modules agreed.
 Generated JavaScript rules and hostile moves give one hash on a member, one that is killed four times, and two pages in Chromium. With one step added to the price of `put` in the pages, that test failed.
 Firefox, Safari, phones and ARM have not run this instrumenting.

@@ -201,6 +201,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1080](1080-a-digest-of-every-output.md) | A digest of every output, and pinned bytes | Yes |
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
+| [1103](1103-earlier-releases-and-a-beacon.md) | Earlier measurements of real peers, misses and backdated bids, and what a beacon would save | As history |
 | [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
 | [1303](1303-a-check-of-clients.md) | A check of clients, gateways and prediction | Yes |
 
@@ -814,3 +815,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
 - [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
 - [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
+- [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
+- [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
