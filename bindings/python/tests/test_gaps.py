@@ -45,7 +45,7 @@ def check_wake_up(peer: Peer | Client) -> None:
 
 def test_a_reader_goes_no_further_than_what_it_lacks(tmp_path: Path) -> None:
     world = tmp_path / "world.toml"
-    settings = ["--friends", "--round-ms", "20", "--publisher-bytes-per-s", "1000000"]
+    settings = ["--round-ms", "20", "--publisher-bytes-per-s", "1000000"]
     subprocess.run([PROGRAM, "world", "new", "--friends", *settings, "--out", world], check=True)
     daemon = Daemon(world, "data", "--found", "--retention-mib", "1")
     try:
