@@ -1,7 +1,7 @@
 # Trying to split a world that has a module
 
 A model that had written none of the rules' code built games from the manual, in TypeScript and in Rust, and attacked them on real daemons on three busy cores.
-Three things failed.
+Four things failed.
 
 ## One position had many hashes
 
@@ -29,6 +29,11 @@ Using the outbox was rejected: it keeps no keys, and one put-off move would hold
 Wasmtime's cache is compressed with no checksum. With eight random bits flipped in its entry for QuickJS, 2 of 12 starts ended in SIGSEGV or SIGABRT, and took the voter with them.
 Such code could as well have given a wrong outcome. Wasmtime has no setting for a check, and rewrites its files in the background, so a hash beside them would not hold.
 With no cache, each start takes seconds. So the crate keeps its own, with a keyed hash, at the price of one `unsafe` call.
+
+## The service could not run rules
+
+The systemd unit had `MemoryDenyWriteExecute`. Under the same restriction, set with `prctl`, no module loaded, so the unit drops it. Wasmtime's interpreter would
+keep the restriction, but was not tried, since every member must keep up with the allowances.
 
 ## What held
 

@@ -243,6 +243,12 @@ fn heavy_moves_that_are_put_off_each_have_one_turn() {
 }
 
 #[test]
+fn the_service_may_compile_rules() {
+    let unit = include_str!("../../../../deploy/murmuration.service");
+    assert!(!unit.lines().any(|it| it.starts_with("MemoryDenyWriteExecute")));
+}
+
+#[test]
 fn the_owner_patches_a_world_and_a_bad_patch_changes_nothing() {
     let world = World::with_market("--friends");
     let a = world.found("a").playing();
