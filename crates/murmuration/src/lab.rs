@@ -3,7 +3,7 @@
 use std::path::Path;
 
 pub use murmuration_core::ClockJump;
-use murmuration_core::{LogIndex, Record};
+use murmuration_core::{Identity, LogIndex, Record};
 
 use crate::disk::data_dir::{DataDir, VOTE_KEY, create_private_dir, plant_secret};
 use crate::disk::disk_thread::{DiskHandle, Done};
@@ -46,6 +46,13 @@ pub fn seed_log(data_dir: &Path, world: &WorldFile, records: &[Record]) -> Resul
     Ok(())
 }
 
+/// The identity in a stopped peer's data directory, and its log from the last checkpoint on.
+pub fn read_folder(data_dir: &Path) -> Result<(Identity, Vec<Record>), StartError> {
+    let dir = DataDir::existing(data_dir)?;
+    let identity = Identity::from_secret(dir.secret()?).with_vote_secret(Some(dir.vote_secret()?));
+    Ok((identity, dir.open_log(Box::new(dir.files()), u64::MAX)?.1))
+}
+
 /// A world file with a chosen invite secret.
 pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile {
     WorldFile::new(world, invite)
@@ -57,7 +64,7 @@ pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile
 /// lock, and could still hold it when the peer starts.
 pub fn seed_identity(data_dir: &Path, secret: [u8; 32]) -> Result<(), StartError> {
     create_private_dir(data_dir)?;
-    let identity = murmuration_core::Identity::from_secret(secret);
+    let identity = Identity::from_secret(secret);
     let vote_secret = identity.vote_secret().expect("it follows from the secret");
     write_key(&data_dir.join(VOTE_KEY), &vote_secret.0)?;
     Ok(plant_secret(data_dir, &secret)?)
@@ -70,7 +77,7 @@ pub fn transport(
 ) -> Result<(Contact, Box<dyn Transport>), StartError> {
     let socket = Socket::bind(options, secret, None)?;
     let (addr, relay) = socket.contact();
-    let id = murmuration_core::Identity::from_secret(secret).id();
+    let id = Identity::from_secret(secret).id();
     Ok((Contact { id, addr, relay }, Box::new(socket)))
 }
 
