@@ -3,8 +3,8 @@
 //! A peer is *able* while it runs and is not paused, isolated, short of disk or on a ruined link.
 //! Cuts divide the able peers into sides. The largest side *carries on* if its honest peers are enough
 //! of the members or, where councils are samples, of the sitting and the next one. An honest peer is
-//! healthy while it is on a side that carries on and its game is reading, except for a fixed grace
-//! after it comes back or its clock is disturbed.
+//! healthy while it is on a side that carries on and its game is reading, except for a grace
+//! after it comes back or its clock is disturbed. That is fixed, unless its downlink could not fetch what it missed so soon.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,12 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Action, Effect, Exit, InForce, Micros, PeerIx, SECOND, Schedule, Surge};
 use crate::council::{CARRYING_SHARE, Council, carrying};
+use crate::scenario::{PayloadClass, Scenario};
 use crate::units::GRACE;
 
 /// The time in which a skewed clock must have corrected itself.
 const CLOCK_GRACE: Micros = 5 * SECOND;
 /// A world that carries on must have dropped an absent member within this time.
 const WRITE_OFF: Micros = 20 * SECOND;
+/// A peer has this many times what the payload that it missed needs in its spare downlink. Signatures, headers and
+/// the vote take up the difference.
+const CATCH_UP_MARGIN: f64 = 2.0;
 /// More injected loss than this is no longer everyday loss.
 const RUINOUS_LOSS: f64 = 0.1;
 
@@ -45,6 +49,10 @@ struct State {
     absent_since: Option<Micros>,
     /// When it is healthy from, if nothing more happens.
     healthy_from: Option<Micros>,
+    /// For how long the world has carried on without it.
+    missed: Micros,
+    /// Whether it has ever been on a side that carries on. A newcomer skips what came before it.
+    has_history: bool,
 }
 
 struct Sweep<'a> {
@@ -59,6 +67,7 @@ struct Sweep<'a> {
 pub(super) fn lives(schedule: &Schedule, sittings: &[(Micros, Vec<Council>)]) -> Vec<Life> {
     let initial =
         State { running_since: Some(0), member: true, healthy_from: Some(0), ..State::default() };
+    let initial = State { has_history: true, ..initial };
     let mut peers = vec![initial; schedule.initial as usize];
     peers.resize_with(schedule.peers.len(), State::default);
     let in_force = InForce::default();
@@ -76,7 +85,9 @@ pub(super) fn lives(schedule: &Schedule, sittings: &[(Micros, Vec<Council>)]) ->
     for (at, _) in sittings.iter().filter(|(at, _)| *at < schedule.end) {
         moments.entry(*at).or_default();
     }
+    let mut before = 0;
     for (now, (actions, doomed)) in moments {
+        sweep.count_missed(std::mem::replace(&mut before, now)..now);
         sweep.councils = sittings.iter().rfind(|(at, _)| *at <= now).map_or(&[], |(_, it)| it);
         sweep.write_off(now);
         for peer in doomed {
@@ -117,6 +128,19 @@ impl Schedule {
     }
 }
 
+impl Schedule {
+    /// How long a peer has to catch up on so long a part of the load.
+    fn grace(&self, peer: PeerIx, missed: Micros) -> Micros {
+        let Scenario { load, network, .. } = &self.scenario;
+        let bytes = |it: &PayloadClass| it.share * f64::from(it.bytes[0] + it.bytes[1]) / 2.0;
+        let stream = load.rate * load.payloads.iter().map(bytes).sum::<f64>();
+        let down = network.links[self.peers[peer as usize].link].down_mbit_s;
+        let spare = down.map(|it| it * 125e3 - stream).filter(|&it| it > 0.0);
+        let needed = spare.map_or(0.0, |spare| missed as f64 * stream / spare);
+        GRACE.max((CATCH_UP_MARGIN * needed) as Micros)
+    }
+}
+
 impl Life {
     /// Whether the peer is healthy throughout a span of time.
     pub fn healthy_through(&self, span: Range<Micros>) -> bool {
@@ -144,6 +168,13 @@ impl State {
 }
 
 impl Sweep<'_> {
+    fn count_missed(&mut self, span: Range<Micros>) {
+        let load = &self.schedule.load;
+        let loaded = span.end.min(load.end).saturating_sub(span.start.max(load.start));
+        let absent = self.peers.iter_mut().filter(|it| it.has_history && it.absent_since.is_some());
+        absent.filter(|_| self.carrying_on).for_each(|it| it.missed += loaded);
+    }
+
     fn write_off(&mut self, now: Micros) {
         for state in &mut self.peers {
             match state.absent_since {
@@ -209,7 +240,9 @@ impl Sweep<'_> {
             state.member |= present;
             state.absent_since = if present { None } else { state.absent_since.or(Some(now)) };
             if present && self.in_force.effects(peer).all(|effect| effect != Effect::StopReading) {
-                state.healthy_from.get_or_insert(now + GRACE);
+                let grace = self.schedule.grace(peer, std::mem::take(&mut state.missed));
+                state.healthy_from.get_or_insert(now + grace);
+                state.has_history = true;
             } else {
                 state.fall_ill(now);
             }

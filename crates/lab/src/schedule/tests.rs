@@ -176,6 +176,19 @@ fn newcomers_and_skewed_clocks_get_their_grace() {
     assert_eq!(health(&schedule), expected);
 }
 
+/// The stream is 20 kB/s, so a downlink of 40 has as much to spare.
+#[test]
+fn the_grace_grows_only_where_the_downlink_cannot_fetch_what_was_missed_in_it() {
+    for (down_mbit_s, away_s, healthy_s) in [(0.32, 12, 46), (0.32, 4, 24), (8.0, 12, 32)] {
+        let line = format!(
+            "{{ name = 'a', share = 1, up_mbit_s = 9, down_mbit_s = {down_mbit_s}, queue_ms = 9 }}"
+        );
+        let nap = fault(10, &format!("for_s = {away_s}; on.random = 1; do = 'pause'"));
+        let schedule = quiet(&format!("network.links = [{line}]\n{nap}"));
+        assert_eq!(health(&schedule)[0], (vec![(0, 10), (healthy_s, 80)], 1));
+    }
+}
+
 #[test]
 fn dead_links_take_up_to_two_of_a_newcomers_three_contacts() {
     let schedule = quiet(
