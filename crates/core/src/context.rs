@@ -139,6 +139,13 @@ impl Ticks {
         is_due
     }
 
+    /// Has the next tick do the upkeep, unless one has only just been done.
+    pub fn hasten_upkeep(&mut self, net: &Net) {
+        if self.next_upkeep.since(net.now) < net.round * 9 / 10 {
+            self.next_upkeep = self.next_upkeep.min(net.now);
+        }
+    }
+
     /// Has a tick come for the next upkeep.
     pub fn await_upkeep(&mut self) {
         self.by(self.next_upkeep);

@@ -68,6 +68,9 @@ pub trait Transport: Send {
         Vec::new()
     }
 
+    /// Carries no more than this for others from now on, however much its owner has offered.
+    fn limit_relaying(&mut self, _bytes_per_s: u64) {}
+
     /// Totals since the start.
     fn stats(&self) -> WireStats;
 }

@@ -52,12 +52,14 @@ impl Whereabouts {
     }
 }
 
-/// Tells the core which links are relayed.
+/// Tells the core which links are relayed, and the transport how much the line has room to relay.
 async fn report_paths(state: Arc<State>) {
     loop {
         sleep(REPORT_PATHS_EVERY).await;
         let paths = lock(&state.transport).paths();
         lock(&state.peer).note_paths(&paths);
+        let room = lock(&state.peer).room_to_relay();
+        lock(&state.transport).limit_relaying(room);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::net::link::{Link, LinkId};
 use crate::net::uplink::unpack_rate;
 use crate::params::GIVEN_SHARE;
 use crate::types::stats::quantile;
-use crate::types::{PeerId, Time};
+use crate::types::{Contact, PeerId, Time};
 
 /// The most children of any peer, so that the last is not kept waiting by the others.
 const MAX_CHILDREN: usize = 8;
@@ -35,6 +35,8 @@ const MOST_SHARE: f64 = 0.88;
 const BORNE_SHORTAGE: f64 = 0.1;
 /// A stream that the mean line cannot carry this many times is a burst, which admission will soon end.
 const LEAST_STREAMS: f64 = 2.6;
+/// The share of its line that a hub gives to children that have random ports. A guess.
+const HUBS_SHARE: f64 = 0.35;
 /// What is remembered of the stream's peak halves in 46 rounds.
 const PEAK_FADE: f64 = 0.985;
 
@@ -51,6 +53,11 @@ pub(crate) struct Children {
     is_feeder: bool,
     /// The most that the stream has lately been, which the trees are shaped for.
     peak_bytes_per_s: f64,
+}
+
+/// Whether a member has a direct path only to those that can be dialled.
+pub(crate) fn has_random_ports(ledger: &Ledger, id: PeerId) -> bool {
+    ledger.roster.address(id).is_some_and(|it| it.addr.port() == Contact::RANDOM_PORTS)
 }
 
 /// The mean of all uplinks in bytes a second, as most neighbours reckon it.
@@ -115,13 +122,24 @@ impl Children {
         self.is_feeder = ledger.is_feeder(me);
         self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * PEAK_FADE);
         let is_hub = ledger.councils().any(|it| it.has_ingress() && it.is_hub(me));
-        let is_spared = is_behind || net.is_leaf || (is_hub && !self.is_feeder) || is_starved(net);
-        let streams = if is_spared { 0.0 } else { self.streams(net) };
+        // What a hub does not push to a peer with random ports, it or another carries there as a relay, at a higher cost.
+        let is_last_resort = is_hub && !self.is_feeder;
+        let streams = if is_behind || net.is_leaf || is_starved(net) {
+            0.0
+        } else if is_last_resort {
+            let given = net.uplink.capped_bytes_per_s() * HUBS_SHARE * net.uplink.duty().1;
+            given / (self.peak_bytes_per_s.max(1.0) * PACKET_GROWTH)
+        } else {
+            self.streams(net)
+        };
         let before = Vec::from_iter(level.iter().copied().filter(|&id| net[id].child));
         let room = before.len().clamp(streams as usize, (streams * WAVERING) as usize);
         let room = room.min(MAX_CHILDREN);
 
-        let may_ask = |link: &Link| !self.is_feeder || ledger.may_follow_feeders(link.peer);
+        let may_ask = |link: &Link| {
+            (!self.is_feeder || ledger.may_follow_feeders(link.peer))
+                && (!is_last_resort || has_random_ports(ledger, link.peer))
+        };
         let asks = |id: &LinkId| net[*id].heartbeat.flags.wants_feed && may_ask(&net[*id]);
         let claim =
             |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));

@@ -66,6 +66,7 @@ mod spans;
 mod splits;
 mod stages;
 mod steps;
+mod stragglers;
 mod surrounded;
 mod tentative;
 mod trailing;

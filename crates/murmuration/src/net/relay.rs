@@ -42,6 +42,7 @@ type Account = (Option<IpAddr>, Option<IpAddr>);
 
 /// Keeps relaying within the uplink that its owner offered.
 pub struct Budget {
+    offered_bytes_per_s: u64,
     bytes_per_period: u64,
     period_start: Instant,
     spent: u64,
@@ -49,11 +50,25 @@ pub struct Budget {
     answered: HashSet<Tag>,
 }
 
+fn per_period(bytes_per_s: u64) -> u64 {
+    (bytes_per_s as f64 * PERIOD.as_secs_f64()) as u64
+}
+
 impl Budget {
     pub fn new(now: Instant, bytes_per_s: u64) -> Self {
-        let bytes_per_period = (bytes_per_s as f64 * PERIOD.as_secs_f64()) as u64;
-        let (spent_by, answered) = Default::default();
-        Self { bytes_per_period, period_start: now, spent: 0, spent_by, answered }
+        Self {
+            offered_bytes_per_s: bytes_per_s,
+            bytes_per_period: per_period(bytes_per_s),
+            period_start: now,
+            spent: 0,
+            spent_by: HashMap::new(),
+            answered: HashSet::new(),
+        }
+    }
+
+    /// Keeps within what the line has room for, too.
+    pub fn fit(&mut self, bytes_per_s: u64) {
+        self.bytes_per_period = per_period(bytes_per_s.min(self.offered_bytes_per_s));
     }
 
     fn renew(&mut self, now: Instant) {

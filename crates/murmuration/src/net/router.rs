@@ -151,6 +151,11 @@ impl Router {
         self.links.paths(now).collect()
     }
 
+    /// As [`Transport::limit_relaying`](crate::seam::Transport::limit_relaying).
+    pub fn limit_relaying(&mut self, bytes_per_s: u64) {
+        self.budget.iter_mut().for_each(|it| it.fit(bytes_per_s));
+    }
+
     /// The totals that need no socket.
     pub fn stats(&self) -> WireStats {
         let open = || self.links.connections().filter(|connection| connection.opened.is_some());

@@ -315,6 +315,10 @@ impl Transport for Socket {
         self.router.paths(Instant::now())
     }
 
+    fn limit_relaying(&mut self, bytes_per_s: u64) {
+        self.router.limit_relaying(bytes_per_s);
+    }
+
     fn has_small_mtu(&self) -> bool {
         self.too_large.is_some_and(|at| at.elapsed() < SMALL_MTU_SHOWN)
     }

@@ -137,6 +137,16 @@ impl Neighbourhood {
                 self.timer.note_paces(id, [sample.pace, sample.fine_pace], is_corrected);
             }
         }
+        // A slow timer would put off the upkeep that steers its clock, so most neighbours' being ahead brings that on.
+        let bound = replica.clock().offset() + net.round.as_micros() as i64 / 2;
+        let is_ahead =
+            |it: &&Link| it.alive && it.heartbeat.flags.on_time && it.clock_offset > bound;
+        if is_ahead(&&net[id])
+            && replica.clock().read(now).0 < replica.window().last()
+            && 2 * net.witnesses().filter(is_ahead).count() > net.witnesses().count()
+        {
+            cx.ticks.hasten_upkeep(net);
+        }
         // A lone member has only its guests to show it that it sends more than its line carries.
         let is_gauge = net[id].is_neighbour || net.neighbours.is_empty();
         let is_ignored = net[id].has_no_say && net.measures_by_voters;

@@ -370,6 +370,11 @@ impl Transport {
         self.links.send(now, client, &answer.encode(message.len()), outside);
     }
 
+    /// Relays no more than this, if it is a relay.
+    pub fn limit_relaying(&mut self, bytes_per_s: u64) {
+        self.budget.iter_mut().for_each(|it| it.fit(bytes_per_s));
+    }
+
     /// Does what is done once a second.
     pub fn sweep(&mut self, now: Micros, outside: &mut Outside) {
         self.links.sweep(now, outside);

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::schedule::{Micros, PeerIx};
+use crate::schedule::{Micros, PeerIx, SECOND};
 use crate::sim::mail::Kind;
 
 const BUDGET_PERIOD_US: Micros = 250_000;
@@ -32,6 +32,7 @@ pub struct Enclosed<'a> {
 /// Keeps relaying within what the relay's owner offered.
 #[derive(Default)]
 pub struct Budget {
+    offered_bytes_per_s: u64,
     bytes_per_period: u64,
     period_start: Micros,
     spent: u64,
@@ -49,10 +50,15 @@ impl Message<'_> {
 
 impl Budget {
     pub fn new(mbit_s: f64) -> Self {
-        Self {
-            bytes_per_period: (mbit_s * BUDGET_PERIOD_US as f64 / 8.0) as u64,
-            ..Self::default()
-        }
+        let mut budget = Self { offered_bytes_per_s: (mbit_s * 125e3) as u64, ..Self::default() };
+        budget.fit(u64::MAX);
+        budget
+    }
+
+    /// Keeps within what the line has room for, too.
+    pub fn fit(&mut self, bytes_per_s: u64) {
+        self.bytes_per_period =
+            bytes_per_s.min(self.offered_bytes_per_s) * BUDGET_PERIOD_US / SECOND;
     }
 
     /// Whether a client's packet may be carried.

@@ -280,6 +280,18 @@ fn keep_alives_cannot_take_a_relay_past_its_cap() {
 }
 
 #[test]
+fn a_relay_keeps_within_its_line_and_within_its_cap_when_the_line_is_wider() {
+    let (now, hosts) = (std::time::Instant::now(), |it| std::net::IpAddr::from([10, 0, 0, it]));
+    let mut budget = crate::net::relay::Budget::new(now, 400_000);
+    for (second, line, packets) in [(1, 40_000, 10), (2, u64::MAX, 100)] {
+        budget.fit(line);
+        let now = now + std::time::Duration::from_secs(second);
+        let carried = (0..200).filter(|&it| budget.spend(now, (hosts(it), hosts(it)), 1000));
+        assert_eq!(carried.count(), packets);
+    }
+}
+
+#[test]
 fn a_full_relay_still_answers_keep_alives() {
     let mut net = behind(RandomNat, RandomNat);
     let contacts = [net.contact(0), net.contact(1)];
