@@ -56,6 +56,13 @@ impl OpenRound {
             && self.is_coming(&self.redraft)
     }
 
+    /// Whether it lacks the set that a quorum prevoted, in a round so old that an outage is a likelier cause than a
+    /// false draft. Others may be locked on that set, and a vote for a suggestion would then waste an attempt.
+    pub(super) fn awaits_certified_set(&self, net: &Net) -> bool {
+        self.unmatched.is_some()
+            && self.ended.is_some_and(|end| net.now.since(end) >= net.time_to_seal())
+    }
+
     /// That set, if it is here and fair.
     fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
         let digest = self.useful_redraft(net)?;
