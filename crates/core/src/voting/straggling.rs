@@ -14,23 +14,23 @@ use crate::types::PeerId;
 /// So many certificates can wait for a tick. Any more are checked at once.
 const MAX_PUT_OFF: usize = 256;
 
-/// Whether this seat casts no vote for now, because the world goes on without it.
-///
-/// This cannot stop a world, however many seats do it and whatever their neighbours claim. A seat abstains only
-/// while every round that it lacks a proof for is younger than [`timeouts::ABSTAIN`], or is said to be sealed while its
-/// head moves. So a round that needs its vote has that vote a bounded time later, in every step and attempt, as if the
-/// network were that much slower. It then votes on all open rounds, so the delay does not add up over rounds.
-pub(super) fn abstains(cx: &Context, replica: &Replica) -> bool {
-    let net = &cx.net;
-    let is_sealed = |it: &OpenRound| {
-        it.proof.is_some() || (it.round <= replica.head_elsewhere() && !cx.is_stalled())
-    };
-    let is_overdue = |end| net.now.since(end) >= net.duration(timeouts::ABSTAIN);
-    let needs_it = |it: &OpenRound| it.ended.is_some_and(is_overdue) && !is_sealed(it);
-    net.has_hubs && net.is_straggler() && !replica.window().rounds().any(needs_it)
-}
-
 impl Voting {
+    /// Whether this seat casts no vote for now, because the world goes on without it.
+    ///
+    /// This cannot stop a world, however many seats do it and whatever their neighbours claim. A seat abstains only
+    /// while every round that it lacks a proof for is younger than [`timeouts::ABSTAIN`], or is said to be sealed while its
+    /// head moves. So a round that needs its vote has that vote a bounded time later, in every step and attempt, as if the
+    /// network were that much slower. It then votes on all open rounds, so the delay does not add up over rounds.
+    pub(super) fn abstains(cx: &Context, replica: &Replica) -> bool {
+        let net = &cx.net;
+        let is_sealed = |it: &OpenRound| {
+            it.proof.is_some() || (it.round <= replica.head_elsewhere() && !cx.is_stalled())
+        };
+        let is_overdue = |end| net.now.since(end) >= net.duration(timeouts::ABSTAIN);
+        let needs_it = |it: &OpenRound| it.ended.is_some_and(is_overdue) && !is_sealed(it);
+        net.has_hubs && net.is_straggler() && !replica.window().rounds().any(needs_it)
+    }
+
     /// Keeps a certificate for the next tick, if it would have to be checked and this peer reads several rounds'
     /// datagrams in a turn. Returns whether it has.
     pub fn put_off(
