@@ -21,6 +21,7 @@ impl Voting {
     /// while every round that it lacks a proof for is younger than [`timeouts::ABSTAIN`], or is said to be sealed while its
     /// head moves. So a round that needs its vote has that vote a bounded time later, in every step and attempt, as if the
     /// network were that much slower. It then votes on all open rounds, so the delay does not add up over rounds.
+    /// The other seats time out meanwhile, and the proof of a second attempt ends its abstaining for a good while.
     pub(super) fn abstains(cx: &Context, replica: &Replica) -> bool {
         let net = &cx.net;
         let is_sealed = |it: &OpenRound| {
@@ -28,7 +29,10 @@ impl Voting {
         };
         let is_overdue = |end| net.now.since(end) >= net.duration(timeouts::ABSTAIN);
         let needs_it = |it: &OpenRound| it.ended.is_some_and(is_overdue) && !is_sealed(it);
-        net.has_hubs && net.is_straggler() && !replica.window().rounds().any(needs_it)
+        net.has_hubs
+            && net.is_straggler()
+            && !cx.timing.was_contested_within(net, timeouts::VOTE_AFTER_CONTEST)
+            && !replica.window().rounds().any(needs_it)
     }
 
     /// Keeps a certificate for the next tick, if it would have to be checked and this peer reads several rounds'

@@ -26,7 +26,10 @@ fn with_stragglers(seed: u8, count: usize) -> (Village, Vec<usize>, Rc<RefCell<u
         }
         _ => {}
     }));
-    publish_for(&mut village, 30);
+    for _ in 0..60 {
+        _ = village.publish(0, "while they find out");
+        village.run(0.1);
+    }
     votes.take();
     (village, slow, votes)
 }
@@ -54,11 +57,11 @@ fn a_few_stragglers_cast_no_votes_and_keep_up() {
 
 /// No quorum is without them, and each believes that it alone is slow.
 #[test]
-fn stragglers_that_the_quorum_needs_delay_no_call_past_its_deadline() {
+fn stragglers_that_the_quorum_needs_hold_it_up_once_and_then_vote_as_usual() {
     for seed in 0..3 {
         let (mut village, _, votes) = with_stragglers(seed, SIZE * 2 / 3);
-        let longest = publish_for(&mut village, 100);
-        assert!(longest < 30 && votes.take() > 0, "seed {seed}: {longest} rounds");
+        let longest = publish_for(&mut village, 60);
+        assert!(longest < 20 && votes.take() > 0, "seed {seed}: {longest} rounds");
         village.assert_one_world(0..SIZE);
     }
 }
