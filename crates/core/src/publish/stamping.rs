@@ -13,6 +13,7 @@ use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
 use crate::net::stride::Pace;
+use crate::order::round::OpenRound;
 use crate::order::timing::Timing;
 use crate::params;
 use crate::publish::admission::Admission;
@@ -230,8 +231,12 @@ impl Publishing {
     /// Works out how much it may take. Call this once a round.
     pub fn review(&mut self, cx: &Context, stream: Stream, replica: &Replica) {
         let in_time = cx.timing.stable_age + cx.net.round.mul_f64(SPARE_FLIGHT_ROUNDS);
-        let is_overdue = |end| cx.net.now.since(end) > in_time;
-        let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
+        // A sealed round is no backlog of the world's. It counts only once this peer's own calls could hang behind it.
+        let limit = |open: &OpenRound| {
+            if open.proof.is_none() { in_time } else { in_time.max(cx.net.time_to_seal()) }
+        };
+        let is_overdue = |it: &&OpenRound| it.ended.is_some_and(|end| cx.net.now > end + limit(it));
+        let overdue = replica.window().rounds().filter(is_overdue);
         let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
         let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
         if replica.ledger().head < replica.held_through() && replica.fell_behind().is_none() {

@@ -42,8 +42,9 @@ type Account = (Option<IpAddr>, Option<IpAddr>);
 
 /// Keeps relaying within the uplink that its owner offered.
 pub struct Budget {
-    offered_bytes_per_s: u64,
     bytes_per_period: u64,
+    /// What the line has room for. Hosts' shares do not shrink with it, or a slow line's would not hold a handshake.
+    room_per_period: u64,
     period_start: Instant,
     spent: u64,
     spent_by: HashMap<Account, u64>,
@@ -57,8 +58,8 @@ fn per_period(bytes_per_s: u64) -> u64 {
 impl Budget {
     pub fn new(now: Instant, bytes_per_s: u64) -> Self {
         Self {
-            offered_bytes_per_s: bytes_per_s,
             bytes_per_period: per_period(bytes_per_s),
+            room_per_period: u64::MAX,
             period_start: now,
             spent: 0,
             spent_by: HashMap::new(),
@@ -68,7 +69,7 @@ impl Budget {
 
     /// Keeps within what the line has room for, too.
     pub fn fit(&mut self, bytes_per_s: u64) {
-        self.bytes_per_period = per_period(bytes_per_s.min(self.offered_bytes_per_s));
+        self.room_per_period = per_period(bytes_per_s);
     }
 
     fn renew(&mut self, now: Instant) {
@@ -94,7 +95,7 @@ impl Budget {
         let (from, to) = (Some(from), Some(to));
         let accounts =
             [((from, None), HOST_SHARE), ((None, to), HOST_SHARE), ((from, to), PAIR_SHARE)];
-        self.charge(&accounts, self.bytes_per_period, bytes)
+        self.charge(&accounts, self.bytes_per_period.min(self.room_per_period), bytes)
     }
 
     /// Charges all the accounts, if the bytes fit the share of each and leave the total within `most`.

@@ -32,8 +32,8 @@ pub struct Enclosed<'a> {
 /// Keeps relaying within what the relay's owner offered.
 #[derive(Default)]
 pub struct Budget {
-    offered_bytes_per_s: u64,
     bytes_per_period: u64,
+    room_per_period: u64,
     period_start: Micros,
     spent: u64,
     spent_by: FxHashMap<PeerIx, u64>,
@@ -50,15 +50,13 @@ impl Message<'_> {
 
 impl Budget {
     pub fn new(mbit_s: f64) -> Self {
-        let mut budget = Self { offered_bytes_per_s: (mbit_s * 125e3) as u64, ..Self::default() };
-        budget.fit(u64::MAX);
-        budget
+        let bytes_per_period = (mbit_s * BUDGET_PERIOD_US as f64 / 8.0) as u64;
+        Self { bytes_per_period, room_per_period: u64::MAX, ..Self::default() }
     }
 
     /// Keeps within what the line has room for, too.
     pub fn fit(&mut self, bytes_per_s: u64) {
-        self.bytes_per_period =
-            bytes_per_s.min(self.offered_bytes_per_s) * BUDGET_PERIOD_US / SECOND;
+        self.room_per_period = bytes_per_s / (SECOND / BUDGET_PERIOD_US);
     }
 
     /// Whether a client's packet may be carried.
@@ -68,7 +66,7 @@ impl Budget {
             self.spent_by.clear();
         }
         let own = self.spent_by.entry(client).or_default();
-        let fits = self.spent + bytes <= self.bytes_per_period
+        let fits = self.spent + bytes <= self.bytes_per_period.min(self.room_per_period)
             && *own + bytes <= self.bytes_per_period / SHARES;
         if fits {
             self.spent += bytes;
