@@ -20,7 +20,7 @@ The other cures were on in those runs, and in some of them the rejected ones too
 **Hubs refused to feed the peers whose stream they then relayed.** A peer with random ports reaches only those that can be dialled, which are nearly all hubs or feeders. Relaying a packet costs nine times the processor time of pushing it. Hubs now feed such peers, with up to 35% of their lines.
 In [`closed-doors`](../scenarios/hubs/closed-doors.toml) the relays carry 5 Mbit/s and not 166, and the p99 is 754 ms and not 1,370. With all these cures, `wave-on-thin-lines` has no miss or hung call on seed 2, and accepts 95%.
 
-**A slow timer steered its clock at its own pace.** Most neighbours' being ahead now brings the upkeep on. In `battery-saver` the p99 fell from 2.3 to 2.7 s down to 1.2 to 1.3, and events sort 1.5 to 2.2 s late, not 2.4 to 2.6. At a quarter of the speed it is 0.5 to 0.9 s.
+**A slow timer steered its clock at its own pace.** Most neighbours' being ahead now brings the upkeep on. In `battery-saver` the p99 fell from 2.3 to 2.7 s down to 1.2 to 1.3, and events sort 1.5 to 2.2 s late, not 2.4 to 2.6. At a quarter of the speed it is 0.5 to 0.9 s in runs of 16 s, and 1.4 s in one of 30, which still fails.
 
 **A relay kept its budget whatever its line carried.** The total now also keeps within the measured line, except on a busy machine, where any line looks narrow. With three relays on 6 Mbit/s for 56 peers, 13 to 42% of the calls were accepted before, and 41 to 49% with the whole line. Three quarters gave 31 to 45% and half 33 to 58%, and calls hung in all.
 In those runs each host's share shrank too. That stalled twenty friends on 1 Mbit/s for 4 s, since a share no longer held a handshake, so the shares now stay as offered. That form was run only among those friends, where it changes nothing: 3 seeds of 16 hang calls, and 2 without it.
@@ -45,5 +45,6 @@ In those runs each host's share shrank too. That stalled twenty friends on 1 Mbi
 - **Admission goes by the mean uplink, and few peers may have to feed most.** In [`few-doors`](../scenarios/known/few-doors.toml), 24 peers with random ports have links only to four relays on 8 Mbit/s. Half of the rounds are contested and over 1,000 calls hang, as at 01a52e50. The capacity should be that of the peers that can be dialled, shared among those who depend on them.
 - **A full world of homes** shows the same from further off. When [it doubles](../scenarios/known/full-homes-double.toml), 14 and 58 calls hang on two seeds, and when [it restarts](../scenarios/known/full-homes-restart.toml), 3 and 125. It has no drafts or trees, and its relays give up to 80% of their lines. The peers with random ports are the slowest.
   One seed had 1,028 misses, all on thin uplinks, and 1,012 of those where a newcomer with 3 Mbit/s was made a relay. Nothing keeps room on a relay's line for its own requests.
+- **`market-day` hangs 5 calls** on seed 1. They are not traced.
 - **`dark-county` still collapses on one seed of three,** with 26 contested rounds.
 - **Publishing needs 6 to 7 s after `heal-split`.** Sealing resumes in 1 to 3 s, new calls are paused for 1.5 s, and the busiest publisher's ration then grows from an even share.

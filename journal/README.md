@@ -800,3 +800,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
 - [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
+- [4200](4200-a-storm-that-outlasted-its-cause.md) A late certificate started a storm that outlasted its cause
+- [4201](4201-a-truer-yardstick.md) Stage timings, two faults of the simulator, hubs in the gate, and a fit to a machine of 32 cores
+- [4202](4202-keeping-a-starved-peer-level.md) Keeping a starved peer level, and why abstaining is live
+- [4203](4203-what-only-this-peer-can-send.md) What only this peer can send goes first, and the cures that were rejected

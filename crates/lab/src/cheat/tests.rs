@@ -113,10 +113,9 @@ fn no_flood_keeps_honest_publishers_from_their_share() {
     });
 }
 
-/// Of the seeds 1 to 80, only 51 shows it.
+/// A known issue: one seed in 80 was slow with the lots of ledger version 2. None is known with those of version 3.
 #[test]
-#[should_panic(expected = "honest events are slow")]
-fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
+fn a_patient_flood_is_mostly_borne_by_a_small_world_whose_machines_run_games() {
     assert_quick_in_a_patient_flood(49..57);
 }
 
