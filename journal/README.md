@@ -12,7 +12,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 **Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
 
-**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
+**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113. [4900](4900-where-the-time-goes.md) shows where the time goes among 5,000 real peers.
 
 ## The order and the vote
 
@@ -804,3 +804,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4201](4201-a-truer-yardstick.md) Stage timings, two faults of the simulator, hubs in the gate, and a fit to a machine of 32 cores
 - [4202](4202-keeping-a-starved-peer-level.md) Keeping a starved peer level, and why abstaining is live
 - [4203](4203-what-only-this-peer-can-send.md) What only this peer can send goes first, and the cures that were rejected
+- [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
+- [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
