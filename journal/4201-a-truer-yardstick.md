@@ -32,7 +32,8 @@ Real runs of `skyreach`, for 30 s on a quiet machine of 32 cores, without link-t
 The first real run in three of those four cells lost 1.2 to 1.9 cores to other tenants.
 
 No waits fitted both sizes on a curve that was measured on 8 cores. With more cores, queues form later and more steeply, so the curve's power now grows with the cores. Machines of up to 8 are as before.
-The fit is within a quarter at both sizes. **It is one simulated run of 20 s at each, on the seed that it was tuned on.** No other seed, size or machine has confirmed it.
+Those simulated rows are single runs of 20 s, on the seed that was used for tuning. Runs of 30 s on other seeds gave 661/839 and 667/839 at 175 peers, within a quarter of the real ones.
+**At 240 peers the fit is not confirmed.** The one other run that was finished gave 847/2,525, whose p99 is 47% above the real one on that seed.
 
 | p50, p90, p99 at 240 peers | Real, seed 61002 | Real, seed 61003 | Simulated |
 |---|---|---|---|
