@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::schedule::{Micros, PeerIx};
+use crate::schedule::{Micros, PeerIx, SECOND};
 use crate::sim::mail::Kind;
 
 const BUDGET_PERIOD_US: Micros = 250_000;
@@ -33,6 +33,7 @@ pub struct Enclosed<'a> {
 #[derive(Default)]
 pub struct Budget {
     bytes_per_period: u64,
+    room_per_period: u64,
     period_start: Micros,
     spent: u64,
     spent_by: FxHashMap<PeerIx, u64>,
@@ -49,10 +50,13 @@ impl Message<'_> {
 
 impl Budget {
     pub fn new(mbit_s: f64) -> Self {
-        Self {
-            bytes_per_period: (mbit_s * BUDGET_PERIOD_US as f64 / 8.0) as u64,
-            ..Self::default()
-        }
+        let bytes_per_period = (mbit_s * BUDGET_PERIOD_US as f64 / 8.0) as u64;
+        Self { bytes_per_period, room_per_period: u64::MAX, ..Self::default() }
+    }
+
+    /// Keeps within what the line has room for, too.
+    pub fn fit(&mut self, bytes_per_s: u64) {
+        self.room_per_period = bytes_per_s / (SECOND / BUDGET_PERIOD_US);
     }
 
     /// Whether a client's packet may be carried.
@@ -62,7 +66,7 @@ impl Budget {
             self.spent_by.clear();
         }
         let own = self.spent_by.entry(client).or_default();
-        let fits = self.spent + bytes <= self.bytes_per_period
+        let fits = self.spent + bytes <= self.bytes_per_period.min(self.room_per_period)
             && *own + bytes <= self.bytes_per_period / SHARES;
         if fits {
             self.spent += bytes;
