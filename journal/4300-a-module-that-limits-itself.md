@@ -46,7 +46,7 @@ The last is the weak spot: one such rule took 650 ms. Only the owner's module ca
 
 ## Compiling
 
-Wasmtime with only Cranelift, its cache and parallel compiling took 7.3 minutes of processor time to build, and 74 s on ten cores. Cranelift is built at `opt-level = 1` with no assertions in the dev profile. A Rust module of 705 kB then compiled in 0.9 s on three busy cores, and came from wasmtime's own disk cache in 40 to 70 ms.
+Wasmtime with only Cranelift, its cache (which [4910](4910-trying-to-split-a-module.md) replaced) and parallel compiling took 7.3 minutes of processor time to build, and 74 s on ten cores. Cranelift is built at `opt-level = 1` with no assertions in the dev profile. A Rust module of 705 kB then compiled in 0.9 s on three busy cores, and came from wasmtime's own disk cache in 40 to 70 ms.
 That cache is in the user's own folder, and is trusted as the program is. The source of JavaScript rules is input and not code, so all such games share one entry.
 
 ## Tests

@@ -67,6 +67,7 @@ mod spans;
 mod splits;
 mod stages;
 mod steps;
+mod stragglers;
 mod surrounded;
 mod tentative;
 mod trailing;
