@@ -64,3 +64,13 @@ In the `stamp_past` runs, which used an earlier form of the vote, cheaters tried
 rounds evenly. Among 1,000 peers they gained up to 4 rounds. Among 10,000, where they keep every round contested, 2,915 bids were
 delivered 1 to 3 rounds back, 829 4 to 6 back, and 44 7 to 9 back. With all the ways together, a few went as far as 13 back. So they gained **up to 1.4 s**,
 counting the tick.
+
+## The simulator beside real peers
+
+This table sets [the model of the processor](../docs/simulator.md#the-processor) beside real runs of `skyreach` at `77618c8` and `8d3d7b3`, with the costs of that time, on one machine of 32 cores, with `other_cores = 2.5` for the harness.
+Each cell has the range of three seeds, in ms. The real figures are from runs that lost under one core to other tenants.
+
+| Peers | Real p50, p99 | With the default costs | With those of [`busy-machines`](../scenarios/busy-machines.toml) |
+|---|---|---|---|
+| 175 | 864 to 914, 1,412 to 1,933 | 568 to 585, 702 to 715 | 646 to 680, 834 to 1,118 |
+| 200 | 1,028 to 1,114, 1,962 to 2,608 | 567 to 838, 839 to 1,284 | 738 to 751, 1,044 to 1,370 |
