@@ -1,7 +1,7 @@
 # Trying to split a world that has a module
 
 A model that had written none of the rules' code built games from the manual, in TypeScript and in Rust, and attacked them on real daemons on three busy cores.
-Four things failed.
+Six things failed.
 
 ## One position had many hashes
 
@@ -35,6 +35,11 @@ With no cache, each start takes seconds. So the crate keeps its own, with a keye
 The systemd unit had `MemoryDenyWriteExecute`. Under the same restriction, set with `prctl`, no module loaded, so the unit drops it. Wasmtime's interpreter would
 keep the restriction, but was not tried, since every member must keep up with the allowances.
 
+## Two silences over HTTP
+
+`?topic=` on a move or on the news was ignored, so the move was made in another topic. Both now refuse a parameter that they do not know.
+After a rescue from the world's beginning the same news can lead to another state, and an open stream was not told to draw again. It now gets `loaded`.
+
 ## What held
 
 - About 40 kinds of nondeterminism and bombs in JavaScript, and 27 moves with odd shapes in Rust. Each was taken or failed alike at all peers.
@@ -42,4 +47,6 @@ keep the restriction, but was not tried, since every member must keep up with th
 - 2,000 moves a second for 10 s in JavaScript, with none put off.
 - Damaged and deleted modules and snapshots, no home directory, two activations at once, and a kill of every peer.
 - Two recoveries under open streams of news and keyed retries.
+- A world of two that the last release stored in Node.js, taken across by the manual's steps with a timer pending, and a newcomer after it.
+- An exporter that is killed while it catches up, and twenty readers of a state of 90 MB, of which three were served and the rest told to wait.
 - With 4 GiB of address space or less, the game waits and says why, and gives no outcome.

@@ -130,6 +130,9 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
     guest.state("path=land/8").is_error(404, "not_found", "land/8");
     guest.state("path=turns&limit=1").is_error(400, "bad_request", "table");
     guest.call("POST /v1/moves", &[], b"claim 7").is_error(400, "bad_request", "JSON");
+    guest.call("POST /v1/moves", &[], b"\xff\xfe7\0").is_error(400, "bad_request", "UTF-16");
+    guest.call("POST /v1/moves?topic=south", &[], b"7").is_error(400, "bad_request", "topic");
+    guest.get("/v1/news?topic=south").is_error(400, "bad_request", "topic");
     guest.get("/v1/news?after=7").is_error(400, "bad_request", "cursor");
     guest.call("PUT /v1/snapshots/1", &[], b"made up").is_error(409, "has_module", "own snapshots");
     let reader = format!(

@@ -122,6 +122,7 @@ fn not_known(message: String) -> ApiError {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct FirstUse {
     after: Option<u64>,
 }
@@ -135,6 +136,9 @@ pub(in crate::api) async fn play(
     mut body: Upload,
 ) -> Result<Json<Turn>, ApiError> {
     let json = body.bytes(MAX_PAYLOAD_BYTES, |size| size).await?.ok_or(Refused::TooLarge)?;
+    if json.starts_with(b"\xff\xfe") || json.starts_with(b"\xfe\xff") {
+        return Err(ApiError::bad_request("this move is in UTF-16; save it as UTF-8"));
+    }
     let json =
         json.slice_ref(json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json).trim_ascii());
     serde_json::from_slice::<&RawValue>(&json).map_err(|why| {

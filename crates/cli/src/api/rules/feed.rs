@@ -42,13 +42,15 @@ pub(super) struct Reading {
     /// The number of its next line, once it has found its place.
     next: Option<u64>,
     allows_gaps: bool,
+    /// The state was replaced under it. After a rescue the same news can lead to another state.
+    is_stale: bool,
     /// It has been told of a gap that it does not allow.
     pub has_ended: bool,
 }
 
 impl Reading {
     pub fn after(cursor: Cursor, allows_gaps: bool) -> Self {
-        Self { cursor, next: None, allows_gaps, has_ended: false }
+        Self { cursor, next: None, allows_gaps, is_stale: false, has_ended: false }
     }
 
     fn lose(&mut self, text: &mut Vec<u8>) {
@@ -119,9 +121,12 @@ impl Feed {
             if is_new && before != reading.cursor {
                 // The stream has had news of another history.
                 reading.lose(&mut text);
-                reading.write(&mut text, LOADED.as_bytes());
+                reading.is_stale = true;
             }
             if is_new || before == reading.cursor {
+                if std::mem::take(&mut reading.is_stale) {
+                    reading.write(&mut text, LOADED.as_bytes());
+                }
                 reading.write(&mut text, &line.text);
                 reading.cursor = line.cursor;
             }
@@ -137,12 +142,27 @@ impl Feed {
             reading.lose(text);
             reading.cursor = self.start;
         }
+        reading.is_stale = reading.next.is_some() && reading.cursor > self.start;
         // The changes that followed that news may be gone.
         if reading.cursor == self.start {
             reading.write(text, LOADED.as_bytes());
         }
         self.lines.partition_point(|it| it.cursor < reading.cursor)
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_stream_is_told_once_a_state_that_went_back_has_caught_up_with_it() {
+    let (mut feed, cursor) = (Feed::default(), "1-1-00000001".parse().unwrap());
+    let mut reading = feed.tail(false);
+    feed.push(cursor, "move\n".into(), Instant::now());
+    assert_eq!(feed.read(&mut reading, 100), b"move\n");
+    feed.restart(Cursor::default());
+    feed.push(cursor, "move\n".into(), Instant::now());
+    assert_eq!(feed.read(&mut reading, 100), b"");
+    feed.push(cursor, "ready\n".into(), Instant::now());
+    assert_eq!(feed.read(&mut reading, 100), [LOADED, "ready\n"].concat().as_bytes());
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ const CHUNK_BYTES: usize = 56 << 10;
 const HEARTBEAT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Start {
     after: Option<String>,
     #[serde(default)]
