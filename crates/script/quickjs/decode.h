@@ -40,14 +40,22 @@ static JSAtom decode_key(char **at) {
     return JS_NewAtomStr(js, JS_VALUE_GET_STRING(decode_string(at)));
 }
 
+// A double holds any whole number of so many digits, and its quotient by a power of ten is then rounded as a parser would.
+enum { SAFE_DIGITS = 15 };
+
 static JSValue decode_number(char **at) {
-    enum { SAFE_DIGITS = 15 };
-    char *end = *at;
-    int64_t whole = 0;
-    while (is_digit(*end) && end - *at < SAFE_DIGITS) whole = 10 * whole + *end++ - '0';
+    bool is_negative = **at == '-';
+    char *end = *at + is_negative, *last = end + SAFE_DIGITS;
+    int64_t digits = 0, scale = 1;
+    while (is_digit(*end) && end < last) digits = 10 * digits + *end++ - '0';
+    if (*end == '.') {
+        for (end++; is_digit(*end) && end <= last; scale *= 10) digits = 10 * digits + *end++ - '0';
+    }
     char *digits_end = end;
     while (is_digit(*end) || *end == '.' || *end == '-' || *end == '+' || (*end | ' ') == 'e') end++;
-    return end == digits_end ? (*at = end, js_int64(whole)) : decode_token(at, end);
+    if (end != digits_end) return decode_token(at, end);
+    *at = end;
+    return scale == 1 && !is_negative ? js_int64(digits) : js_number((is_negative ? -1.0 : 1.0) * digits / scale);
 }
 
 // Steps over the bracket or comma at `at`, and says whether a member follows. If none does, it steps over the closing bracket.

@@ -54,6 +54,24 @@ static void encode_as_text(JSValueConst value, bool is_quoted) {
     JS_FreeValue(js, text);
 }
 
+// A quicker way for a number such as a price or a time. No two texts of up to 15 digits give one double, so it finds the shortest.
+static bool encode_short_number(double number) {
+    enum { MOST_PLACES = 6 };
+    double size = fabs(number), scale = 1;
+    for (int places = 0; places <= MOST_PLACES && size * scale < 1e15; places++, scale *= 10) {
+        double digits = rint(size * scale);
+        if (digits / scale != size) continue;
+        char text[24], *end = text + sizeof text, *out = end;
+        for (uint64_t rest = digits; rest || places >= 0; rest /= 10) {
+            *--out = '0' + rest % 10;
+            if (--places == 0) *--out = '.';
+        }
+        if (number < 0) *--out = '-';
+        return append(out, end - out), true;
+    }
+    return false;
+}
+
 static bool is_symbol(JSAtom key) { return JS_AtomGetKind(js, key) != JS_ATOM_KIND_STRING; }
 
 static bool is_plain(JSValueConst value) {
@@ -162,6 +180,7 @@ static bool encode(Encoder *encoder, JSValueConst value) {
         return true;
     case JS_TAG_FLOAT64:
         if (!isfinite(JS_VALUE_GET_FLOAT64(value))) return cannot_hold(encoder, JS_ToCString(js, value), "");
+        if (encode_short_number(JS_VALUE_GET_FLOAT64(value))) return true;
     case JS_TAG_BOOL:
     case JS_TAG_NULL:
         return encode_as_text(value, false), true;

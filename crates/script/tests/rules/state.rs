@@ -110,3 +110,33 @@ fn a_rule_has_its_context_and_sets_timers() {
     game.run("timer", json!(["ring", [1]]), Limits::RULE);
     assert_eq!(game.json()["d"], json!({"rang": [1]}));
 }
+
+#[test]
+fn any_number_is_stored_as_javascript_writes_it_and_comes_back() {
+    let (mut rng, mut game) = (fastrand::Rng::with_seed(1), Playing::evaluating());
+    for _ in 0..100 {
+        let mut number = || {
+            let digits = rng.choice(["0123456789", "09", "0001"]).unwrap().as_bytes();
+            let digits = String::from_iter(
+                (0..rng.usize(1..19)).map(|_| *rng.choice(digits).unwrap() as char),
+            );
+            format!("{}{digits}e{}", rng.choice(["", "-"]).unwrap(), rng.i32(-18..3))
+        };
+        let texts = Vec::from_iter((0..300).map(|_| number()));
+        let ran =
+            game.play(json!(["act", "ctx.tell(JSON.stringify(this.l = a.map(Number)))", texts]));
+        assert_eq!(json!(game.state.value_at(&["l"])).to_string(), ran.told[0].get());
+        assert_eq!(
+            json!(game.act("ctx.tell(JSON.stringify(this.l))")).to_string(),
+            ran.told[0].get()
+        );
+    }
+}
+
+#[test]
+fn a_move_has_the_steps_for_a_field_of_many_prices() {
+    let mut game = Playing::evaluating();
+    let fill = "this.l = Array.from({ length: 30000 }, (_, at) => -at / 100)";
+    game.run("move", json!(["act", fill, 0]), Limits::LARGE);
+    assert_eq!(game.act("ctx.tell(this.l.pop())"), -299.99);
+}
