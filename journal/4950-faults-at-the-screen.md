@@ -17,7 +17,7 @@ These are the largest plain fields that a move in JavaScript could read and chan
 | Objects of one member | 15,000 | 168 kB |
 | Lines of chat that are not ASCII | 8,200 | 287 kB |
 | Records of four members | 3,700 | 378 kB |
-| Fractions | 3,700 | 49 kB |
+| Fractions of 17 digits | 3,700 | 49 kB |
 | Two long strings | 2 | 2,231 kB |
 
 | Option | Verdict |
@@ -28,11 +28,15 @@ These are the largest plain fields that a move in JavaScript could read and chan
 
 An activation is refused if it leaves such an entry, unless the last module had it so. Dearer values, such as fractions, can still pass and then fail, so a rule that runs out of steps now names the largest entry that it read.
 
+Numbers of up to 15 digits are now read and written without QuickJS's general conversions. A field then takes 47,000 prices in place of 5,000, and 52,000 negative whole numbers in place of 18,000.
+A like shortcut for text that is not ASCII gained nothing.
+
 ## Other faults
 
 | Fault | Now |
 |---|---|
 | Each read of `predicted` had a frame's steps of its own. With many moves waiting, one frame's reads saw different states, and Node.js kept rows of each. 31 runs of a killed program showed it | A prediction that has used its steps stands still until the next update |
+| A patch has an event for each topic. A peer that took only part of 1,024 was sent all again, for ever: 43,000 events in 25 s, in nine of nine runs on busy cores | It goes on from the first that was refused |
 | A game that got stuck, or met a gap or a desync, gave no `changed` for the last moves before that | The batch ends with it. Every simulated session now checks those entries |
 | A process that Python had forked could write moves into its parent's outbox, and panicked when it closed the session | It can only read the final state |
 | Python dropped all but 65,536 pieces of news during a wait, even after a cursor | It keeps them then |

@@ -168,8 +168,8 @@ impl Link for Visitor<'_> {
         Ok(self.client.fetch_module(self.now, id.0))
     }
 
-    fn may_publish(&mut self) -> Result<bool, u64> {
-        self.memory.failed.take().map_or(Ok(self.now >= self.memory.send_at), Err)
+    fn may_publish(&mut self) -> Result<bool, Vec<u64>> {
+        self.memory.failed.take().map_or(Ok(self.now >= self.memory.send_at), |it| Err(vec![it]))
     }
 
     fn publish(&mut self, events: Vec<(u64, Post)>) {

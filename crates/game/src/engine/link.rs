@@ -70,8 +70,8 @@ pub(crate) trait Link {
     /// Begins to fetch a module in place of any other, or gives it.
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError>;
 
-    /// With `Err` some events may not have been accepted, of which this is the least number. With `Ok`, whether to publish now.
-    fn may_publish(&mut self) -> Result<bool, u64>;
+    /// With `Err`, the events with these numbers may not have been accepted, nor any move after them. With `Ok`, whether to publish now.
+    fn may_publish(&mut self) -> Result<bool, Vec<u64>>;
 
     fn publish(&mut self, events: Vec<(u64, Post)>);
 

@@ -331,10 +331,11 @@ impl Engine {
 
     /// Publishes what is due.
     pub fn send(&mut self, link: &mut dyn Link) {
-        let may_publish = link.may_publish().unwrap_or_else(|number| {
-            self.sender.iter_mut().for_each(|it| it.send_again(number));
+        let may_publish = link.may_publish().unwrap_or_else(|numbers| {
+            let least = numbers.iter().copied().fold(u64::MAX, u64::min);
+            self.sender.iter_mut().for_each(|it| it.send_again(least));
             #[cfg(feature = "member")]
-            self.send_patch_again();
+            self.send_patch_again(&numbers);
             false
         });
         if !may_publish {

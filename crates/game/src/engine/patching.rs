@@ -36,7 +36,10 @@ pub(super) struct Patching {
 
 struct Signed {
     terms: Terms,
-    events: Vec<Post>,
+    /// One for each topic, under the highest numbers.
+    events: Vec<(u64, Post)>,
+    /// Those before this number have been accepted. A peer may never take all at once.
+    from: u64,
     is_sent: bool,
 }
 
@@ -106,9 +109,10 @@ impl Engine {
         // A batch stops at its first failure, so an activation is settled only once every topic has had it.
         topics.sort_by_key(|it| *it == self.topic);
         let payload = terms.sign(&self.desk.player.world, &order.owner);
-        let events =
-            topics.into_iter().map(|topic| Post { topic, payload: payload.clone() }).collect();
-        Ok(Signed { terms, events, is_sent: false })
+        let numbers = UNNUMBERED - topics.len() as u64..;
+        let posts = topics.into_iter().map(|topic| Post { topic, payload: payload.clone() });
+        let events = posts.zip(numbers).map(|(post, number)| (number, post)).collect();
+        Ok(Signed { terms, events, from: 0, is_sent: false })
     }
 
     /// The last serial number, and where an activation must take effect if not at its own position.
@@ -179,11 +183,22 @@ impl Engine {
             && link.has_spread(&order.owner, ModuleId(signed.terms.module))
         {
             signed.is_sent = true;
-            link.publish(signed.events.iter().map(|it| (UNNUMBERED, it.clone())).collect());
+            link.publish(signed.events.iter().filter(|it| it.0 >= signed.from).cloned().collect());
         }
     }
 
-    pub(super) fn send_patch_again(&mut self) {
-        self.patches.iter_mut().flat_map(|it| &mut it.signed).for_each(|it| it.is_sent = false);
+    /// The events with these numbers may not have been accepted.
+    pub(super) fn send_patch_again(&mut self, numbers: &[u64]) {
+        for signed in self.patches.iter_mut().flat_map(|it| &mut it.signed) {
+            let first = signed.events.iter().map(|it| it.0).find(|it| numbers.contains(it));
+            (signed.from, signed.is_sent) = (first.unwrap_or(signed.from), false);
+        }
+    }
+
+    /// A recovery may have given up events that were accepted.
+    pub(super) fn send_whole_patch_again(&mut self) {
+        for signed in self.patches.iter_mut().flat_map(|it| &mut it.signed) {
+            (signed.from, signed.is_sent) = (0, false);
+        }
     }
 }

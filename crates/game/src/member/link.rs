@@ -365,7 +365,7 @@ impl Link for Member {
         Ok(Some(file?))
     }
 
-    fn may_publish(&mut self) -> Result<bool, u64> {
+    fn may_publish(&mut self) -> Result<bool, Vec<u64>> {
         let cx = &mut Context::from_waker(&self.waker);
         while let Some((_, call)) = self.calls.front_mut() {
             match call.poll_unpin(cx) {
@@ -374,7 +374,7 @@ impl Link for Member {
                     self.pause =
                         Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
                     self.waker.wake_by_ref();
-                    return Err(self.calls.drain(..).map(|it| it.0).fold(u64::MAX, u64::min));
+                    return Err(self.calls.drain(..).map(|it| it.0).collect());
                 }
                 Poll::Pending => break,
             }

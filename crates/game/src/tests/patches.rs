@@ -137,6 +137,19 @@ fn what_changes_just_before_a_game_gets_stuck_is_news_too() {
 }
 
 #[test]
+fn a_patch_reaches_more_topics_than_its_peer_takes_events_at_once() {
+    let [old, new] = [1, 2].map(|it| counter(it, "static topics = [...'abcdefg'];"));
+    let (mut town, ann, _) = pair(&old);
+    town.peers[ann].own.most_at_once = Some(3);
+    add(&mut town, ann, 30);
+    assert_eq!(town.activate(ann, &new, false), Outcome::Taken);
+    town.converge();
+    let game = lock(&town.peers[ann].screen.desk.tray).game.clone().unwrap();
+    assert!(game.replicas.iter().all(|it| it.head.version == 2));
+    assert!(town.log.len() < 60, "{} events", town.log.len());
+}
+
+#[test]
 fn a_world_whose_start_fails_goes_on_under_mended_rules() {
     let (mut town, ann, bob) = pair(&counter(1, "start() { null.x; }"));
     add(&mut town, bob, 1);

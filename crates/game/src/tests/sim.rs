@@ -43,6 +43,9 @@ pub(super) struct Own {
     /// The modules that it alone has, and those that it cannot get.
     pub modules: BTreeMap<ModuleId, Option<Bytes>>,
     pub has_lost_events: bool,
+    /// It refuses the rest of a longer batch.
+    pub most_at_once: Option<usize>,
+    refused: Vec<u64>,
     due: Vec<(u64, Bookmark, Game)>,
     start: Option<Start>,
     origin: Position,
@@ -142,12 +145,16 @@ impl Link for Wire<'_> {
             .unwrap_or_else(|| self.town.modules.get(&id).cloned()))
     }
 
-    fn may_publish(&mut self) -> Result<bool, u64> {
-        if std::mem::take(&mut self.own.has_lost_events) { Err(0) } else { Ok(true) }
+    fn may_publish(&mut self) -> Result<bool, Vec<u64>> {
+        let mut refused = std::mem::take(&mut self.own.refused);
+        refused.extend(std::mem::take(&mut self.own.has_lost_events).then_some(0));
+        if refused.is_empty() { Ok(true) } else { Err(refused) }
     }
 
     fn publish(&mut self, events: Vec<(u64, Post)>) {
-        self.town.wire.extend(events.into_iter().map(|it| (self.id, it.1)));
+        let (mut events, most) = (events.into_iter(), self.own.most_at_once.unwrap_or(usize::MAX));
+        self.town.wire.extend(events.by_ref().take(most).map(|it| (self.id, it.1)));
+        self.own.refused.extend(events.map(|it| it.0));
     }
 
     fn note(&mut self, game: &Game, item: Option<&Item>, snapshot: Option<u64>) {
