@@ -15,7 +15,7 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Phase, Position, Post, Receipt, Stages};
+use murmuration_core::{Position, Post, Receipt, Stages};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use super::games::{self, Games};
 use super::lines::Lines;
 use super::peer::orders::Surroundings;
+use super::status::Status;
 use crate::history::{Answer, What};
 
 /// Longer than the daemon takes to answer 504, so only a paused peer makes a call time out.
@@ -38,36 +39,6 @@ pub struct Api {
     authorization: Arc<str>,
 }
 
-/// What the harness reads of `/v1/status`.
-#[derive(Deserialize)]
-pub struct Status {
-    /// What the peer is doing.
-    pub state: Phase,
-    /// Why.
-    pub reason: String,
-    /// The last position that it delivered.
-    pub position: Position,
-    /// Its counts since it started.
-    pub totals: Totals,
-    /// The council of the next round.
-    pub council: Council,
-    /// The game that it runs, if the world has a module.
-    pub game: Option<Game>,
-}
-
-/// What the harness reads of a peer's game.
-#[derive(Deserialize)]
-pub struct Game {
-    /// `ready`, or why not.
-    pub state: String,
-    /// The same for people.
-    pub reason: String,
-    /// The last position that its state includes.
-    pub position: Position,
-    /// The hash of that state.
-    pub hash: Option<String>,
-}
-
 /// The answer to a call that was accepted.
 #[derive(Deserialize)]
 struct Accepted {
@@ -75,26 +46,6 @@ struct Accepted {
     position: Position,
     /// Whether the rules took it, if it was a move.
     ok: Option<bool>,
-}
-
-/// What the harness reads of a peer's council.
-#[derive(Deserialize)]
-pub struct Council {
-    /// Whether the peer sits on it.
-    pub seated: bool,
-}
-
-/// What the harness reads of a peer's counts.
-#[derive(Deserialize)]
-pub struct Totals {
-    /// What its socket sent, with all headers.
-    pub sent_bytes: u64,
-    /// How often it synced its log.
-    pub log_syncs: u64,
-    /// How long that took.
-    pub log_sync_us: u64,
-    /// The parcels that it admitted as a hub.
-    pub admitted_parcels: u64,
 }
 
 impl Api {

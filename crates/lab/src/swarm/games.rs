@@ -7,7 +7,7 @@ use base64::prelude::*;
 use bytes::Bytes;
 use murmuration_core::{Phase, Position};
 
-use super::api::Status;
+use super::status::Status;
 use crate::schedule::PeerIx;
 
 const BEFORE: &[u8] = br#"["put",""#;

@@ -29,6 +29,7 @@ mod process;
 mod router;
 mod scribe;
 mod stage;
+mod status;
 
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::PathBuf;

@@ -9,8 +9,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::api::{Api, Status};
+use super::api::Api;
 use super::meter::{Sample, process_costs};
+use super::status::Status;
 use crate::history::Counts;
 use crate::schedule::Micros;
 
