@@ -88,6 +88,7 @@ pub(crate) trait Link {
     // Only a member has the rest.
 
     /// Begins to spread one of its modules, or says that the world would keep that without this peer.
+    #[cfg(feature = "member")]
     fn has_spread(&mut self, _owner: &murmuration_chain::types::Identity, _id: ModuleId) -> bool {
         true
     }
