@@ -49,6 +49,8 @@ static class Sessions
         Check(end.Outcomes.Select(it => it.Ok == true).SequenceEqual(Enumerable.Range(0, 8).Select(n => n == 0)), "only the first is taken");
         Check(Paid(end.State, Ann).SequenceEqual(new[] { 0 }) && end.State["other"].ToString() == "null", "the state is untouched");
         Check(end.Outcomes[6].Reason.Contains("bank.js:") && end.News.Count(it => it.Type == "told") == 1, "a failure names its line, and tells nothing");
+        GameScript deep = new GameScript().Play(Ann, "misbehave", "this.kept.deep = Array(100).fill().reduce((it) => [it], 1), 0");
+        Check(deep.CheckDeterminism(Bank).State.ToString().Contains(new string('[', 100) + "1]"), "the deepest value has its text");
     }
 
     static void MovesArePredictedAndOutlastCrashesAndAGuestFollowsAPatch()

@@ -12,7 +12,8 @@ namespace Murmuration.Games
     /// <summary>A game's values as JSON, which .NET Standard 2.0 lacks.</summary>
     internal static class Json
     {
-        const int MaxDepth = 64;
+        /// <summary>A row may nest 100 deep, within its table and the state.</summary>
+        const int MaxDepth = 102;
         static readonly CultureInfo Plain = CultureInfo.InvariantCulture;
         static readonly ConcurrentDictionary<Type, FieldInfo[]> fields = new ConcurrentDictionary<Type, FieldInfo[]>();
 
