@@ -39,6 +39,7 @@ A like shortcut for text that is not ASCII gained nothing.
 | A patch has an event for each topic. A peer that took only part of 1,024 was sent all again, for ever: 43,000 events in 25 s, in nine of nine runs on busy cores | It goes on from the first that was refused |
 | A game that got stuck, or met a gap or a desync, gave no `changed` for the last moves before that | The batch ends with it. Every simulated session now checks those entries |
 | A process that Python had forked could write moves into its parent's outbox, and panicked when it closed the session | It can only read the final state |
+| A forked process with a peer of its own never got past a pause, as after one refused call. The timer's thread was its parent's | The rules' thread keeps its own time |
 | Python dropped all but 65,536 pieces of news during a wait, even after a cursor | It keeps them then |
 | A closed session in Python read the next session's state | It raises `Stopped` |
 | A reload lost the moves whose write was waiting for another tab's transaction. Chromium drops such a write even after `commit` | A closing page copies them to `localStorage`, and the next takes them in |

@@ -198,6 +198,28 @@ def test_a_forked_process_can_only_read_its_parents_state(tmp_path: Path, bank: 
     subprocess.run(command, cwd=Path(__file__).parent, timeout=240, check=True)
 
 
+def test_a_forked_process_can_play_on_a_peer_of_its_own(tmp_path: Path, bank: Path) -> None:
+    # A session looks for tentative moves after each pause.
+    program = """if True:
+        import os, sys, time, test_session as t
+        folder = t.Path(sys.argv[1])
+        def play(name):
+            settings = {"game": sys.argv[2], "voters": ["host"]}
+            with t.Session(t.Peer.host(folder / name, settings, **t.HERE)) as ann:
+                with t.Session(t.Peer.join(ann.peer.ticket(), folder / (name * 2), **t.HERE)) as bob:
+                    ann.show_tentative()
+                    end = time.monotonic() + 100
+                    while not any(it.type == "tentative" for it in ann.update()):
+                        assert bob.moves.pay(1).result(120) and time.monotonic() < end
+        play("parent")
+        if os.fork() == 0:
+            play("child")
+            os._exit(0)
+        assert os.wait()[1] == 0"""
+    command: list[Any] = [sys.executable, "-c", program, tmp_path, bank]
+    subprocess.run(command, cwd=Path(__file__).parent, timeout=400, check=True)
+
+
 def test_what_a_signals_handler_raises_loses_no_outcome(tmp_path: Path, bank: Path) -> None:
     def on_signal(_: int, frame: Any) -> None:
         if is_armed:

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use futures_timer::Delay;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
@@ -18,6 +17,7 @@ use murmuration_client::Item;
 use murmuration_module::ModuleId;
 
 use super::saver::{Due, Saver, keep, keep_sealed};
+use super::signal::Delay;
 use super::tentative::Guesses;
 use super::{Shared, TICK, repair};
 use crate::engine::{Dispute, Input, Link, Rival, Start};

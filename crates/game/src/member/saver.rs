@@ -128,7 +128,7 @@ pub(super) async fn keep_sealed(node: Node, folder: impl AsRef<Path>, own: Game)
     let sealed = loop {
         match node.read_snapshot(position).await.ok()? {
             Some(sealed) => break sealed,
-            None => futures_timer::Delay::new(super::link::ASK_AGAIN).await,
+            None => super::signal::Delay::new(super::link::ASK_AGAIN).await,
         }
     };
     let kept = keep(folder.as_ref(), sealed.position, "sealed", &sealed.bytes);

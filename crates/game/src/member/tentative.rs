@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::task::Context;
 use std::time::Duration;
 
-use futures_timer::Delay;
 use futures_util::FutureExt;
 use murmuration::{Bytes, EventId, Node, PeerId, Position, Tentative};
 
+use super::signal::Delay;
 use crate::News;
 use crate::envelope::{Body, Turn, unwrap};
 use crate::prediction::Shown;
