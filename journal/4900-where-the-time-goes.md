@@ -70,7 +70,7 @@ The 50 peers with the worst p99 were on eight machines, and 49 of them had lost 
 - **Starting all at once.** With no load, the median machine spent 3.9 cores in its 39 peers, which is as much as under full load. The peers went back and forth between `holding` and `catching_up`, and only one had been live by the time that the load began. On the machine that we looked at, peers waited for a core 48% of the time. 5,000 peers, with the same size of council, also held for about 6 s before they went live. We suppose that the first rounds are contested while connections are made, and that with half the processor time the further attempts cost more than they settle. It is not traced.
 - **A wave of joins.** The harness starts four newcomers for each live peer, so 8,000 were applying to 2,000. The world had 65 contested rounds. The three seats that we looked at had clocks 1.3 to 1.9 s from their neighbours', and each had dropped 7,600 to 10,400 requests as over its limit.
 
-Both states outlasted what set them off, which a slow world must not allow. Neither gave a wrong answer. They are in [the known issues](../docs/known-issues.md#busy-processors), and have no test, since nothing smaller is known to show them.
+Both states outlasted what set them off, which a slow world must not allow. Neither gave a wrong answer. `01a52e50` was not run at that size, so we cannot say whether the latest cures help or harm there. They are in [the known issues](../docs/known-issues.md#busy-processors), and have no test, since nothing smaller is known to show them.
 
 ## What follows
 
