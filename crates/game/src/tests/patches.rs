@@ -150,6 +150,22 @@ fn a_patch_reaches_more_topics_than_its_peer_takes_events_at_once() {
 }
 
 #[test]
+fn known_issue_a_patch_is_taken_although_no_rule_could_use_its_long_fractions() {
+    let [old, new] = ["'roots'", ""].map(|tables| {
+        class(&format!(
+            "static tables = [{tables}]; static moves = {{ add: [] }}; roots = {{}};
+            start() {{ for (let at = 0; at < 8000; at++) this.roots[at] = Math.sqrt(at); }}
+            add() {{ this.roots[0]++; }}"
+        ))
+    });
+    let (mut town, ann, _) = pair(&old);
+    assert_eq!(town.activate(ann, &new, false), Outcome::Taken);
+    add(&mut town, ann, 1);
+    town.converge();
+    assert_refused(town.peers[ann].outcomes.last().unwrap().1.clone(), "of the field roots");
+}
+
+#[test]
 fn a_world_whose_start_fails_goes_on_under_mended_rules() {
     let (mut town, ann, bob) = pair(&counter(1, "start() { null.x; }"));
     add(&mut town, bob, 1);
