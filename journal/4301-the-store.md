@@ -37,7 +37,7 @@ A real swarm with a module was slow in two runs of three, which is not traced. T
 
 These were the first figures.
 
-These are release builds at or just before `50452688`, without link-time optimisation, on three cores of an AMD EPYC that had two to four times as much work as cores.
+These are release builds at or just before `df9f7b66`, without link-time optimisation, on three cores of an AMD EPYC that had two to four times as much work as cores.
 
 A rule and its store take this long for a move, as medians of three runs of `cargo run --release -p murmuration-game --example rule`. Snapshots are written on another thread.
 

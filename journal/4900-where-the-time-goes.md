@@ -5,7 +5,7 @@ A council of 2,048 seats with 90 hubs exists only in a world of thousands, so on
 
 **The answer.** 5,000 real peers kept one order, with a p99 of 2,367 ms. **10,000 did not start at all.** The peers mostly wait for each other, and the two votes take half of the time.
 
-All runs are real processes of `0c575b77`, built without link-time optimisation, with `skyreach` at 2,000 events a second for 20 s. The machines were virtual, with 8 cores of an AMD EPYC each, and shared their hosts with other tenants. We could have no more than 256. Each figure is from one run.
+All runs are real processes of `79fdbaa9`, built without link-time optimisation, with `skyreach` at 2,000 events a second for 20 s. The machines were virtual, with 8 cores of an AMD EPYC each, and shared their hosts with other tenants. We could have no more than 256. Each figure is from one run.
 
 ```sh
 murmuration-lab swarm scenarios/skyreach.toml --peers 5000 --seconds 20 --seed 63003 --genesis --program murmuration --hosts … --machine I …
