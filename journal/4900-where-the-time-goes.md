@@ -25,7 +25,7 @@ murmuration-lab swarm scenarios/skyreach.toml --peers 5000 --seconds 20 --seed 6
 The limit for a p99 is set by distance, and not by processors or lines. A home line needs three hops to reach 2,048 seats, and each vote takes three more. With 17 ms of access and jitter for each hop, a call from Asia is final in Asia after **483 ms with two votes, and 402 with one**. That is calculated, and has no waiting in it.
 The tunnels between these machines had a round trip of about 20 ms, which adds up to 90 ms over nine hops. **The run took 4.9 times the limit, or 4.1 times with the tunnels.**
 
-Times are in milliseconds, over all peers and rounds, as each peer measured them. The last two columns are medians for comparison: 175 real peers on one quiet machine (seed 61002), and 10,000 simulated peers at `01a52e50`.
+Times are in milliseconds, over all peers and rounds, as each peer measured them. The last two columns are medians for comparison: 175 real peers on one quiet machine (seed 61002, with a p99 of 759 ms), and 10,000 simulated peers at `01a52e50`.
 
 | Phase | Half | 90% | 99% | Last | Long tail | 175 real | 10,000 simulated |
 |---|---|---|---|---|---|---|---|
