@@ -8,8 +8,11 @@ use crate::owner::{accepted, return_past_a_recovery, wait_for};
 /// A world with the stopped folder `b`, which needs a repair.
 fn with_an_overruled_folder() -> World {
     let world = World::with("--round-ms 20");
-    let [_a, b] = return_past_a_recovery(&world, |b| accepted(b, b"given up"));
+    let [_a, mut b] = return_past_a_recovery(&world, |b| accepted(b, b"given up"));
     wait_for(&b, "state", "diverged");
+    // The status shows the recovery before the log has it, so a kill could leave nothing to repair.
+    b.process.signal("TERM");
+    b.process.wait();
     world
 }
 
@@ -38,7 +41,8 @@ fn a_repair_leaves_every_file_to_the_folders_owner() {
     };
     files().for_each(|path| _ = chown(path, Some(4321), Some(4321)));
     let owner = world.path("b").metadata().unwrap().uid();
-    assert!(world.succeeds("repair --data b").contains("Dropped 1"));
+    let said = world.succeeds("repair --data b");
+    assert!(said.contains("Dropped 1"), "{said}");
     assert!(files().all(|path| path.metadata().unwrap().uid() == owner));
 }
 
