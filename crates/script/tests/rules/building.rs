@@ -9,7 +9,7 @@ const FILES: [(&str, &str); 6] = [
         r#"import { Context, Game } from "murmuration-client";
 import type { Missing } from "./nowhere.js";
 import { Kind, Price } from "./kinds.js";
-import { double } from "../shared";
+import { double } from "../common";
 import prices from "./prices.json" with { type: "json" };
 
 abstract class Base<T> extends Game {
@@ -31,10 +31,10 @@ lines`;
     ),
     ("rules/kinds.js", "throw new Error('this is stale output');"),
     ("rules/prices.json", "{\n\"ore\": 21}"),
-    ("shared/index.js", "export * from './double.js';"),
+    ("common/index.js", "export * from './double.js';"),
     (
-        "shared/double.js",
-        "import '../shared/index.js'; import twice from './double.js'; export default (it) => 2 * it; export { twice as double };",
+        "common/double.js",
+        "import '../common/index.js'; import twice from './double.js'; export default (it) => 2 * it; export { twice as double };",
     ),
 ];
 
