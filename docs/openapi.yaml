@@ -594,7 +594,7 @@ paths:
 
         To resume, at any peer, ask again with `after` set to the last `cursor`. No line with a cursor comes twice. A peer
         keeps ten minutes or 16 MiB of news, and after a restart that of its last few snapshots. If it lacks some that follows the cursor, or a recovery
-        has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and ends. Read `/v1/state`, and resume after its `cursor`.
+        or a rescue has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and ends. Read `/v1/state`, and resume after its `cursor`.
       parameters:
         - $ref: "#/components/parameters/AllowGaps"
         - name: after

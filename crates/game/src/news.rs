@@ -3,11 +3,13 @@
 use std::str::FromStr;
 
 use bytes::Bytes;
-use murmuration_chain::types::{EventId, Position};
+use murmuration_chain::types::{EventId, HistoryId, Position};
+use murmuration_client::Bookmark;
 use murmuration_module::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::GameError;
+use crate::replica::Head;
 
 /// Names one of the player's own moves, within one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -142,8 +144,10 @@ pub struct Notice {
 pub struct Cursor {
     pub(crate) count: u64,
     position: Position,
-    /// A checksum of all news so far, which tells two histories apart.
+    /// A checksum of all news so far and of the rules that told it, which tells two histories apart.
     checksum: u32,
+    /// That of its position, unless the game has had no event yet.
+    history: Option<HistoryId>,
 }
 
 impl Cursor {
@@ -152,8 +156,16 @@ impl Cursor {
         self.position
     }
 
-    pub(crate) fn next(self, position: Position, time_ms: u64, news: &News) -> Self {
-        let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
+    /// The place of that position, by which a peer can tell whether a recovery has given the news up.
+    pub fn place(self) -> Option<Bookmark> {
+        self.history.map(|it| Bookmark::new(self.position, it))
+    }
+
+    /// That of the news which follows the last of a replica with this head.
+    pub(crate) fn next(head: &Head, news: &News) -> Self {
+        let Head { cursor: last, position, time_ms, history, .. } = *head;
+        let mut checksum = crc32fast::Hasher::new_with_initial(last.checksum);
+        checksum.update(&head.module);
         [position.0, time_ms].iter().for_each(|it| checksum.update(&it.to_le_bytes()));
         match news {
             News::Move { account, json, outcome, .. } => {
@@ -164,13 +176,14 @@ impl Cursor {
             News::Told(json) => checksum.update(json),
             _ => {}
         }
-        Self { count: self.count.wrapping_add(1), position, checksum: checksum.finalize() }
+        Self { count: last.count.wrapping_add(1), position, checksum: checksum.finalize(), history }
     }
 }
 
 impl std::fmt::Display for Cursor {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}-{}-{:08x}", self.position.0, self.count, self.checksum)
+        write!(f, "{}-{}-{:08x}", self.position.0, self.count, self.checksum)?;
+        self.history.iter().try_for_each(|it| write!(f, "-{}", it.0))
     }
 }
 
@@ -181,10 +194,19 @@ impl FromStr for Cursor {
     fn from_str(text: &str) -> Result<Self, GameError> {
         let cursor = match *Vec::from_iter(text.trim().split('-')) {
             ["" | "0"] => Some(Self::default()),
-            [position, count, checksum] if checksum.len() == 8 => (|| {
-                let (position, count) = (Position(position.parse().ok()?), count.parse().ok()?);
-                Some(Self { count, position, checksum: u32::from_str_radix(checksum, 16).ok()? })
-            })(),
+            [position, count, checksum, ref rest @ ..] if checksum.len() == 8 && rest.len() < 2 => {
+                (|| {
+                    let (position, count) = (Position(position.parse().ok()?), count.parse().ok()?);
+                    let history =
+                        rest.first().map(|it| it.parse().map(HistoryId)).transpose().ok()?;
+                    Some(Self {
+                        count,
+                        position,
+                        checksum: u32::from_str_radix(checksum, 16).ok()?,
+                        history,
+                    })
+                })()
+            }
             _ => None,
         };
         cursor.ok_or_else(|| {

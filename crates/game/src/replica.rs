@@ -401,7 +401,7 @@ impl Replica {
     }
 
     fn tell(&mut self, stage: &mut Stage, news: News) {
-        self.head.cursor = self.head.cursor.next(self.head.position, self.head.time_ms, &news);
+        self.head.cursor = Cursor::next(&self.head, &news);
         stage.notes.push(Note::News(news, Some(self.head.cursor)));
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Position, Topic};
+use murmuration_client::Bookmark;
 use murmuration_module::{Instance, Manifest, Module, ModuleId, State};
 
 use crate::game::Game;
@@ -73,6 +74,22 @@ impl View {
     /// That of the last of the world's news that it includes.
     pub fn cursor(&self) -> Cursor {
         self.replica.as_ref().map(|it| it.head.cursor).unwrap_or_default()
+    }
+
+    /// Whether a cursor names news that this game has not had and never will, after a rescue or a recovery. That means
+    /// something only once the game has caught up. `is_given_up` has the peer's word on a place.
+    pub fn will_never_reach(
+        &self,
+        cursor: Cursor,
+        is_given_up: impl FnOnce(Bookmark) -> bool,
+    ) -> bool {
+        let Some(head) = self.replica.as_ref().map(|it| &it.head).filter(|it| it.cursor < cursor)
+        else {
+            return false;
+        };
+        cursor.count == head.cursor.count
+            || cursor.position() < head.position
+            || cursor.place().is_some_and(|it| it.history < head.history || is_given_up(it))
     }
 
     /// The module that it is played by.

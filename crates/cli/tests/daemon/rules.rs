@@ -202,8 +202,20 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
     assert!(
         late.news("after=0&allow_gaps=true").take(2).eq([lost.clone(), json!({"type": "loaded"})])
     );
-    let (known, _) = cursor.rsplit_once('-').unwrap();
-    assert!(peer.news(&format!("after={known}-00000000")).eq([lost]));
+    // News of other rules, in the past and at the very end, and more news than a position had here.
+    let (last, with) = (
+        peer.state("").ok()["cursor"].as_str().unwrap().to_owned(),
+        |cursor: &str, index, part| {
+            let mut parts = Vec::from_iter(cursor.split('-'));
+            parts[index] = part;
+            format!("after={}", parts.join("-"))
+        },
+    );
+    for query in
+        [with(&cursor, 2, "00000000"), with(&last, 2, "ffffffff"), with(&cursor, 1, "9999")]
+    {
+        assert!(peer.news(&query).eq([lost.clone()]), "{query}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use murmuration_module::State;
 use crate::screen::Part;
 use crate::{Cursor, GameError, News, Notice, View};
 
-const OTHER_HISTORY: GameError = GameError::NewsLost(
+pub(super) const OTHER_HISTORY: GameError = GameError::NewsLost(
     "the cursor names news that this game has not had, such as news that the owner has given up",
 );
 

@@ -93,6 +93,11 @@ pub(crate) trait Link {
         true
     }
 
+    /// Whether it knows that a recovery has given up this place.
+    fn is_given_up(&self, _place: Bookmark) -> bool {
+        false
+    }
+
     /// Makes sure that the outbox is that of this world and topic, which may be the game's default.
     fn enter(&mut self, _topic: Option<&Topic>, _is_default: bool) -> Result<(), GameError> {
         Ok(())

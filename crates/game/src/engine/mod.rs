@@ -18,7 +18,7 @@ use murmuration_chain::types::{Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
-use self::feed::Feed;
+use self::feed::{Feed, OTHER_HISTORY};
 pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
@@ -307,11 +307,16 @@ impl Engine {
         if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {
             self.settle(link)?;
         }
-        if has_caught_up
-            && self.sender.is_none()
-            && self.replica().is_some()
-            && self.pending_rescue().is_none()
+        let is_current =
+            has_caught_up && self.replica().is_some() && self.pending_rescue().is_none();
+        if let Some(last) = self.feed.last.filter(|_| is_current)
+            && self
+                .present_view()
+                .is_some_and(|it| it.will_never_reach(last, |at| link.is_given_up(at)))
         {
+            return Err(OTHER_HISTORY);
+        }
+        if is_current && self.sender.is_none() {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
             self.feed.push(News::Ready);

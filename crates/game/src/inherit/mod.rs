@@ -22,6 +22,11 @@ const PREFIX: &[u8] = b"murmuration game 1\n";
 /// Stands in for the version in a snapshot of the second edition.
 const SECOND_EDITION: u32 = u32::MAX;
 
+/// How a Rust state begins that is not in postcard.
+const MARKED: &[u8] = b"\xffmurmuration ";
+/// Tells a module that a Rust state is of the first edition, whose writer may not have tried to read it back.
+const UNCHECKED: &[u8] = b"\xffmurmuration unchecked\n";
+
 const UNREADABLE: &str = "the world's snapshot is not one of a game's session";
 const LACKS_BIDS: &str = "the stored game's snapshot lacks the bids of a showdown that was open. Run the earlier program, \
     wait for a minute and make one move in its session, so that it takes a snapshot that has them, and stop it";
@@ -92,11 +97,15 @@ pub(crate) fn read(
 
 fn fill(mut replica: Replica, bytes: &[u8], manifest: &Manifest) -> Result<Heir, String> {
     let (old, more, state) = decode(bytes).ok_or(UNREADABLE)?;
+    let is_checked = postcard::from_bytes(&bytes[PREFIX.len()..]) == Ok(SECOND_EDITION);
     if old.timers.iter().any(|(id, it)| it.1.is_some() && !more.bids.contains_key(id)) {
         return Err(LACKS_BIDS.into());
     }
     let Plain { state, bytes, timers } =
         plain(state, old.timers.values().map(|it| it.0.clone()).collect(), manifest)?;
+    let bytes = bytes.map(|it| {
+        if is_checked || it.starts_with(MARKED) { it } else { [UNCHECKED, &it].concat().into() }
+    });
     let Replica { head, record, .. } = &mut replica;
     (head.version, head.position) = (more.version, old.position);
     (head.time_ms, head.timers_set) = (old.time_ms, old.timers_set);

@@ -438,6 +438,10 @@ impl Link for Member {
         Err(format!("Computed again it still differs, and is kept in {}", folder.display()))
     }
 
+    fn is_given_up(&self, place: Bookmark) -> bool {
+        matches!(self.node.check(place), Err(Stopped::GivenUp(_)))
+    }
+
     fn enter(&mut self, topic: Option<&Topic>, is_default: bool) -> Result<(), GameError> {
         let (folder, mut outbox) =
             (&self.node.options().data_dir, lock(&self.shared.desk.player.outbox));

@@ -68,14 +68,24 @@ impl Entry {
     }
 }
 
+/// Any other first line that is not known is damage. The entries do not depend on it.
+fn is_of_a_later_format(bytes: &[u8]) -> bool {
+    matches!(bytes.strip_prefix(b"murmuration outbox "), Some([b'3'..=b'9', b'\n', ..]))
+}
+
 impl Outbox {
     /// The outbox in some bytes or else a new one, and whether all could be read. Damage costs only the entries
     /// that it hits. The `seed` must be random, since the identities of new moves follow from it.
     pub fn read(bytes: Option<&[u8]>, seed: u64) -> Result<(Self, bool), &'static str> {
         let bytes = bytes.unwrap_or(PREFIXES[0]);
-        let rest = PREFIXES.iter().find_map(|it| bytes.strip_prefix(*it));
-        let mut rest = rest.ok_or("it is damaged, or a later version wrote it")?;
-        let (mut outbox, mut is_whole) = (Self { next_identity: seed, ..Self::default() }, true);
+        if is_of_a_later_format(bytes) {
+            return Err(
+                "a later version wrote this outbox. Run that version, or remove the outbox, which gives up its unsent moves",
+            );
+        }
+        let entries = PREFIXES.iter().find_map(|it| bytes.strip_prefix(*it));
+        let (mut rest, mut is_whole) = (entries.unwrap_or(bytes), entries.is_some());
+        let mut outbox = Self { next_identity: seed, ..Self::default() };
         while !rest.is_empty() {
             match Entry::read(&mut rest) {
                 Some(entry) => outbox.apply(entry),

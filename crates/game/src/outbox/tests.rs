@@ -271,7 +271,7 @@ fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
 #[test]
 fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
     let mut tab = Tab::open(None, 1, None);
-    let (mut whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
+    let mut whole = tab.stored();
     (1..=5).for_each(|it| tab.play(it));
     let ends = Vec::from_iter(tab.game.outbox().moves.iter().map(|it| {
         Entry::made(it).write(&mut whole);
@@ -283,7 +283,7 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
             it.number
         }))
     };
-    for index in header..whole.len() {
+    for index in 0..whole.len() {
         let mut damaged = whole.clone();
         damaged[index] ^= 0x10;
         assert!(numbers(&damaged).len() >= 4);
@@ -292,6 +292,10 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
         #[cfg(feature = "member")]
         assert_a_new_move_follows(&whole[..index], kept);
     }
+    whole[..21].fill(0);
+    assert_eq!(numbers(&whole), [1, 2, 3, 4, 5]);
+    whole[..21].copy_from_slice(b"murmuration outbox 3\n");
+    assert!(Outbox::read(Some(&whole), 9).is_err_and(|it| it.contains("Run that version")));
 }
 
 /// A file of these bytes takes a move, and then holds the `kept` numbers and a higher one.

@@ -179,6 +179,24 @@ fn a_world_whose_start_fails_goes_on_under_mended_rules() {
 }
 
 #[test]
+fn an_exporter_that_was_away_is_told_of_a_rescue_from_the_beginning_that_gives_the_same_news() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    let (id, file) = town.modules.pop_first().unwrap();
+    town.peers[bob].own.modules.insert(id, Some(file));
+    add(&mut town, bob, 3);
+    town.run_until(|it| {
+        it.read(bob, &["sum"]) == 3 && it.peers[ann].waits_for(Wait::Rules).is_some()
+    });
+    let after = Some(town.peers[bob].screen.cursor);
+    assert_eq!(town.activate(ann, &VERSIONS[1], true), Outcome::Taken);
+    town.converge();
+    assert_eq!(town.read(bob, &["sum"]), 30);
+    let exporter = town.join_with(3, &Opening { after, ..Opening::default() });
+    town.run_until(|it| it.peers[exporter].error.is_some() || it.peers[exporter].screen.is_ready);
+    assert!(matches!(town.peers[exporter].error, Some(crate::GameError::NewsLost(_))));
+}
+
+#[test]
 fn a_module_that_comes_late_is_played_from_its_own_position() {
     let (mut town, ann, bob) = pair(&VERSIONS[0]);
     add(&mut town, ann, 1);

@@ -135,8 +135,7 @@ fn overruled_after(world: &World) -> (Player, Player, Cursor) {
 
 /// Its cursor looks like one that this game has yet to reach.
 #[test]
-#[should_panic(expected = "it is not told")]
-fn known_issue_an_exporter_of_given_up_news_is_not_told_while_the_new_history_is_shorter() {
+fn an_exporter_of_given_up_news_is_told_while_the_new_history_is_shorter() {
     let world = World::new();
     let (ann, _bob, given_up) = overruled_after(&world);
     let node = ann.node().clone();

@@ -144,9 +144,43 @@ fn known_issue_a_skipped_field_that_release_427adc4f_saved_loads_as_it_was() {
     rules!(Plot, 1, |_, _, _action: ()| ());
 
     let plot = Plot { rent: None, level: 1, sales: vec![7, 1, 5] };
+    let other = Plot { rent: Some(3), level: 7, sales: vec![5] };
+    assert_eq!(unchecked(&plot), unchecked(&other), "no reader can tell these apart");
     let mut host = Host::<Plot>::over(State::default());
-    host.run_inheriting("migrate", r#"{"from":1}"#, postcard::to_stdvec(&plot).ok()).unwrap();
+    host.run_inheriting("migrate", r#"{"from":1}"#, unchecked(&plot)).unwrap();
     assert_eq!(host.read(), plot, "it loads as another state");
+}
+
+/// A state as the host gives one that release 427adc4f saved.
+fn unchecked(state: &impl Serialize) -> Option<Vec<u8>> {
+    postcard::to_extend(state, b"\xffmurmuration unchecked\n".to_vec()).ok()
+}
+
+#[test]
+fn a_field_that_release_427adc4f_wrote_and_never_read_shifts_no_other() {
+    #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+    struct Hero {
+        #[serde(skip_deserializing)]
+        shown: u32,
+        health: u32,
+    }
+    #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+    struct Mended {
+        shown: u32,
+        health: u32,
+    }
+    rules!(Hero, 1, |_, _, _action: ()| ());
+    rules!(Mended, 1, |_, _, _action: ()| ());
+
+    for shown in [0, 4] {
+        let (stored, call) = (unchecked(&Hero { shown, health: 100 }), r#"{"from":1}"#);
+        let outcome =
+            Host::<Hero>::over(State::default()).run_inheriting("migrate", call, stored.clone());
+        assert!(matches!(outcome, Err(Refusal::Failed(why)) if why.contains("skip_deserializing")));
+        let mut host = Host::<Mended>::over(State::default());
+        host.run_inheriting("migrate", call, stored).unwrap();
+        assert_eq!(host.read().health, 100);
+    }
 }
 
 #[test]

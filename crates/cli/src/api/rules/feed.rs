@@ -53,6 +53,11 @@ impl Reading {
         Self { cursor, next: None, allows_gaps, is_stale: false, has_ended: false }
     }
 
+    /// That of the last news that it has had.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
     fn lose(&mut self, text: &mut Vec<u8>) {
         text.extend(LOST.as_bytes());
         self.has_ended = !self.allows_gaps;
@@ -75,6 +80,15 @@ impl Feed {
     pub fn tail(&self, allows_gaps: bool) -> Reading {
         let next = Some(self.dropped + self.lines.len() as u64);
         Reading { next, ..Reading::after(self.cursor(), allows_gaps) }
+    }
+
+    /// The lines that tell a stream that its cursor is of another history. It goes on from now, if it allows gaps.
+    pub fn turn_back(&self, reading: &mut Reading) -> Vec<u8> {
+        let mut text = Vec::new();
+        *reading = self.tail(reading.allows_gaps);
+        reading.lose(&mut text);
+        reading.write(&mut text, LOADED.as_bytes());
+        text
     }
 
     /// The state has been replaced by one that includes the news up to `cursor`.

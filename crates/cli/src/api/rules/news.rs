@@ -10,6 +10,7 @@ use axum::http::Uri;
 use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
+use murmuration::{Node, Stopped};
 use murmuration_game::Cursor;
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -42,8 +43,11 @@ pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Respons
         None => board.view.module().map(|_| board.feed.tail(allow_gaps)),
     });
     let reading = reading.await?;
-    let chunks = stream::unfold((board, reading, room), async |mut stream| {
-        Some((Ok::<_, Infallible>(next_lines(&mut stream.0, &mut stream.1).await?), stream))
+    let chunks = stream::unfold((board, reading, api.node.clone(), room), async |mut stream| {
+        Some((
+            Ok::<_, Infallible>(next_lines(&mut stream.0, &mut stream.1, &stream.2).await?),
+            stream,
+        ))
     });
     // It reads nothing until its connection has moved to the streams' thread.
     let moved = stream::once(tokio::task::yield_now()).flat_map(|()| stream::empty());
@@ -56,7 +60,11 @@ pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Respons
 }
 
 /// There are none once the game has stopped, or after a gap that is not allowed.
-async fn next_lines(board: &mut watch::Receiver<Board>, reading: &mut Reading) -> Option<Vec<u8>> {
+async fn next_lines(
+    board: &mut watch::Receiver<Board>,
+    reading: &mut Reading,
+    node: &Node,
+) -> Option<Vec<u8>> {
     if reading.has_ended {
         return None;
     }
@@ -65,6 +73,13 @@ async fn next_lines(board: &mut watch::Receiver<Board>, reading: &mut Reading) -
         // Until the state is loaded, the feed cannot tell where it will begin.
         if it.view.module().is_some() {
             text = it.feed.read(reading, CHUNK_BYTES);
+        }
+        let is_given_up = |place| matches!(node.check(place), Err(Stopped::GivenUp(_)));
+        if text.is_empty()
+            && it.waiting.is_none()
+            && it.view.will_never_reach(reading.cursor(), is_given_up)
+        {
+            text = it.feed.turn_back(reading);
         }
         !text.is_empty() || it.ended.is_some()
     };
