@@ -823,3 +823,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
+- [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules

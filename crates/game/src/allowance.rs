@@ -1,17 +1,20 @@
 //! How many steps rules may take in a stretch of world time. `docs/game-layer.md` says what follows from this.
 //!
 //! Every rule draws on the *common* pool. What that does not offer comes from the *reserve*, as far as the account
-//! has *credit* of its own, or from the *world's* pool if no player has set the rule off. A pool that is under half
-//! full offers each rule only a small part of what it has, so it takes a flood of events to starve a cheap one.
-//! Journal 4401 has the reasons for the numbers.
+//! has *credit* of its own, or from the *world's* pool if no player has set the rule off. A pool that is down to
+//! its *floor* offers each rule only a small part of what it has, so it takes a flood of events to starve a cheap one.
+//! Journals 4401 and 5701 have the reasons for the numbers.
 
 use murmuration_module::Limits;
 use serde::{Deserialize, Serialize};
 
 /// The steps that each pool gains in a millisecond: the common one, the reserve and the world's.
 const RATES: [u64; 3] = [500_000, 150_000, 50_000];
-/// A pool holds what it gains in this time, and at least enough for four whole rules.
-const FULL_AFTER_MS: u64 = 2_000;
+/// A pool's floor is what it gains in this time, and at least so many steps. It holds twice that, and one whole rule.
+const FLOOR: (u64, u64) = (1_000, 100_000_000);
+/// A key whose move was cut short rests until its credit has made up for that, but no longer than this. It then rests
+/// so many times as long as the common pool takes, or else one key could keep every other from a whole offer.
+const REST: (u64, u64) = (2_000, 3);
 /// A low pool offers one part in so many.
 const RATIONS: u64 = 256;
 /// An account's credit gains so many steps in a millisecond, up to one whole rule.
@@ -63,7 +66,7 @@ impl Offer {
 
     /// How long a key rests whose move has wasted these steps.
     pub fn rest_ms(self) -> u64 {
-        (self.steps() / CREDIT_RATE).min(FULL_AFTER_MS)
+        (self.steps() / CREDIT_RATE).min(REST.0) + REST.1 * self.steps() / RATES[0]
     }
 
     /// Whether a rule that runs out of these steps would have failed anyway.
@@ -86,13 +89,17 @@ impl Pools {
         self.spent = [0; 3];
     }
 
+    fn floor(&self, pool: usize) -> u64 {
+        (RATES[pool] / self.shares * FLOOR.0).max(FLOOR.1)
+    }
+
     fn size(&self, pool: usize) -> u64 {
-        (RATES[pool] / self.shares * FULL_AFTER_MS).max(4 * WHOLE)
+        2 * self.floor(pool) + WHOLE
     }
 
     fn ration(&self, pool: usize) -> u64 {
         let level = self.size(pool) - self.spent[pool];
-        level.saturating_sub(self.size(pool) / 2).max(level / RATIONS)
+        level.saturating_sub(self.floor(pool)).max(level / RATIONS)
     }
 
     /// `credit` gives the account's, or none for a rule of the world's. It is asked only if it matters.

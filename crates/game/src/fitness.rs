@@ -7,9 +7,12 @@ use murmuration_module::limits::MAX_JSON_DEPTH;
 use murmuration_module::{Entry, Field, Limits, Manifest, Shape, State};
 
 /// The least steps in which JavaScript reads and writes back an item or a member, and the least that a key adds.
-/// Journal 4950 has the measurements.
+/// Journals 4950 and 5701 have the measurements.
 const PART_STEPS: u64 = 600;
 const KEY_STEPS: u64 = 2_100;
+/// What a long number adds, and a byte that is not ASCII.
+const LONG_NUMBER_STEPS: u64 = 6_000;
+const WIDE_BYTE_STEPS: u64 = 200;
 
 /// The owner is not held to entries that were as unfit `before`, such as a map that only screens read.
 pub(crate) fn check(state: &State, before: &State, manifest: &Manifest) -> Result<(), String> {
@@ -40,13 +43,18 @@ fn value<'a>(state: &'a State, Entry { field, row }: &Entry) -> Option<&'a str> 
 }
 
 fn fault(json: &str, manifest: &Manifest) -> Option<&'static str> {
-    let Shape { depth, parts, keys } = Shape::of(json.as_bytes());
+    let Shape { depth, parts, keys, long_numbers, wide_bytes } = Shape::of(json.as_bytes());
+    let prices = [
+        (parts, PART_STEPS),
+        (keys, KEY_STEPS),
+        (long_numbers, LONG_NUMBER_STEPS),
+        (wide_bytes, WIDE_BYTE_STEPS),
+    ];
+    let steps: u64 = prices.iter().map(|(count, price)| *count as u64 * price).sum();
     let is_javascript = manifest.moves.is_some();
     if depth > MAX_JSON_DEPTH {
         Some("it nests too deeply. Raise the version, and flatten it in the migration")
-    } else if is_javascript
-        && parts as u64 * PART_STEPS + keys as u64 * KEY_STEPS > Limits::RULE.steps
-    {
+    } else if is_javascript && steps > Limits::RULE.growing_steps {
         Some(
             "it is too large for a rule's steps. Make it a field of its own, and list that in `static tables`",
         )
@@ -66,8 +74,8 @@ fn a_stored_game_is_refused_if_a_field_or_a_row_is_too_deep_or_too_large() {
     for (value, is_fit) in [
         (nested(100), true),
         (nested(101), false),
-        (long(14_000), true),
-        (long(16_000), false),
+        (long(140_000), true),
+        (long(160_000), false),
         (text, true),
     ] {
         for json in [format!(r#"{{"a":{value}}}"#), format!(r#"{{"t":{{"a":{value}}}}}"#)] {

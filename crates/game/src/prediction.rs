@@ -15,6 +15,13 @@ use crate::{MoveId, View, millis};
 /// no allowance holds them back yet.
 const OTHERS_STEPS: [u64; 2] = [50_000_000, 2_000_000];
 
+/// The steps for the player's own moves on one final state: about a thousand in JavaScript. A heavier move shows only
+/// once it is final, since it would be run again on every final state until then.
+pub(crate) const OWN_STEPS: u64 = 250_000_000;
+
+/// The same for those that a member's screen predicts itself. They take a few milliseconds.
+pub(crate) const FRAME_STEPS: u64 = 30_000_000;
+
 /// Another player's move that is not final, after its place among all that were shown.
 pub(crate) type Shown = (u64, PeerId, Bytes);
 
@@ -78,7 +85,8 @@ impl Prediction {
         }
     }
 
-    /// Adds the player's moves that it lacks, and begins none after so many `steps`. Returns whether it has them all.
+    /// Adds the player's moves that it lacks, and begins none after so many `steps`. Each gets as many, or at least a
+    /// frame's. Returns whether it has them all.
     pub fn add_own<'a>(
         &mut self,
         rules: &mut Instance,
@@ -86,19 +94,24 @@ impl Prediction {
         moves: impl Iterator<Item = &'a (MoveId, Bytes)>,
         mut steps: u64,
     ) -> bool {
-        let me = (player.id, &*player.account);
+        let (me, most) = ((player.id, &*player.account), steps.max(FRAME_STEPS));
         for (id, json) in moves {
             if steps == 0 {
                 return false;
             }
             let is_stranger =
                 || self.base.replica.iter().any(|it| it.is_stranger(&player.world, player.id));
+            let before = (self.state.clone(), self.moves);
             if self.own.is_none() && is_stranger() {
-                self.guess(rules, me, Rule::Joined, Limits::RULE.steps);
+                self.guess(rules, me, Rule::Joined, OWN_STEPS);
             }
-            self.own = Some(*id);
-            steps =
-                steps.saturating_sub(self.guess(rules, me, Rule::Move(json), Limits::RULE.steps));
+            let taken = self.guess(rules, me, Rule::Move(json), most);
+            if most < OWN_STEPS && taken >= RULE_STEPS + most {
+                // It is too heavy for a frame. The engine makes a prediction of its own, which replaces this.
+                (self.state, self.moves) = before;
+                return false;
+            }
+            (self.own, steps) = (Some(*id), steps.saturating_sub(taken));
         }
         true
     }

@@ -20,7 +20,7 @@ pub(crate) type TimerId = (u64, u64);
 
 /// That of the timer which stands for the backlog, while there is one.
 const BACKLOG: u64 = u64::MAX;
-/// The backlog is tried again after this long, in which the common pool gains half of a whole offer.
+/// The backlog is tried again after this long, in which the common pool gains a 40th of a whole offer.
 const RETRY_MS: u64 = 50;
 
 #[derive(Serialize, Deserialize)]

@@ -8,8 +8,8 @@ use crate::instrument::layout::{BASE, FLOOR_BYTES, MARKS, PAGE};
 use crate::limits::*;
 use crate::{Failure, Memory, Showdown, State, Timer, Verdict, json, state};
 
-/// In JavaScript, the smallest entry that takes all of a rule's steps has about 50 kB.
-const LARGE_ENTRY_BYTES: usize = 32_000;
+/// In JavaScript, the smallest usual entry that takes all of a rule's steps has about twice this.
+const BURDEN_BYTES: usize = 500_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Import {
@@ -221,6 +221,25 @@ impl Host {
         Ok(())
     }
 
+    /// Refuses to let a large entry grow once the rule has taken half of its steps.
+    fn check_growth(
+        &mut self,
+        guest: &Guest,
+        (field, row): (&str, Option<&str>),
+        bytes: usize,
+    ) -> Result<(), Halt> {
+        let is_late = self.left.steps.saturating_sub(guest.steps) > self.left.growing_steps;
+        let old = self.state()?.store().get(&state::key(field, row)).map_or(0, <[u8]>::len);
+        if is_late && bytes > old {
+            let advice = if row.is_some() { "Split its rows" } else { "Make it a table" };
+            return Err(bad(format_args!(
+                "{field:.80} may not grow to {} kB in a rule that has taken over half of its steps. {advice}, or spread the work over timers",
+                bytes / 1000
+            )));
+        }
+        Ok(())
+    }
+
     fn answer(
         &mut self,
         guest: &mut Guest,
@@ -235,7 +254,7 @@ impl Host {
                 guest.walk(state, field, row, price::FORK_READ)?;
                 let value = state.store().get(&state::key(field, row));
                 let (bytes, given) = (value.map_or(0, <[u8]>::len), guest.give(c, d, value));
-                if bytes > self.largest.as_ref().map_or(LARGE_ENTRY_BYTES, |it| it.0) {
+                if bytes > self.largest.as_ref().map_or(BURDEN_BYTES, |it| it.0) {
                     self.largest = Some((bytes, key));
                 }
                 given
@@ -247,6 +266,9 @@ impl Host {
                     return Err(bad(format_args!(
                         "{field:.80} is too large for one entry. Make it a table"
                     )));
+                }
+                if d as usize > LARGE_VALUE_BYTES {
+                    self.check_growth(guest, (field, row), d as usize)?;
                 }
                 let value = guest.take(c, d)?;
                 self.count_written(b + d)?;

@@ -27,15 +27,27 @@ pub struct Shape {
     pub parts: usize,
     /// The members alone.
     pub keys: usize,
+    /// The numbers that have over 15 digits, or an exponent with a sign.
+    pub long_numbers: usize,
+    /// The bytes that are not ASCII.
+    pub wide_bytes: usize,
 }
 
 impl Shape {
     /// It takes any bytes.
     pub fn of(json: &[u8]) -> Self {
         let (mut shape, mut now, mut in_string) = (Self::default(), 0_usize, false);
-        let mut bytes = json.iter();
+        let (mut bytes, mut digits) = (json.iter(), 0);
         while let Some(byte) = bytes.next() {
             match (byte, in_string) {
+                (b'0'..=b'9', false) => {
+                    digits += 1;
+                    shape.long_numbers += usize::from(digits == 16);
+                }
+                (b'+' | b'-', false) if (1..16).contains(&digits) => {
+                    (shape.long_numbers, digits) = (shape.long_numbers + 1, 16)
+                }
+                (0x80.., _) => shape.wide_bytes += 1,
                 (b'"', _) => in_string = !in_string,
                 (b'\\', true) => _ = bytes.next(),
                 (b'[' | b'{', false) => {
@@ -43,7 +55,7 @@ impl Shape {
                     (shape.depth, shape.parts) = (shape.depth.max(now), shape.parts + 1);
                 }
                 (b']' | b'}', false) => now = now.saturating_sub(1),
-                (b',', false) => shape.parts += 1,
+                (b',', false) => (shape.parts, digits) = (shape.parts + 1, 0),
                 (b':', false) => shape.keys += 1,
                 _ => {}
             }

@@ -27,6 +27,9 @@ pub(crate) const IMAGE_BYTES: u32 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 1_024;
 /// The length of a value that a rule writes.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
+/// A shorter value takes under half of a rule's steps to read and write back. The dearest, a list of `5e-324` in
+/// JavaScript, takes over 70,000 steps a byte (journal 5701).
+pub const LARGE_VALUE_BYTES: usize = 2_048;
 /// How deeply a value nests. With a screen's own wrapping, it stays under the 128 at which common parsers stop.
 pub const MAX_JSON_DEPTH: usize = 100;
 /// The entries of a state.
@@ -45,6 +48,9 @@ pub const MAX_LOG_LINES: usize = 100;
 pub struct Limits {
     /// A step is about one instruction.
     pub steps: u64,
+    /// After so many steps it may not make a [large](LARGE_VALUE_BYTES) entry larger. So no entry grows until no rule
+    /// has the steps to use it.
+    pub growing_steps: u64,
     /// How far its memory may grow. It is at most that of [`LARGE`](Self::LARGE).
     pub memory_bytes: u32,
     /// The length of all the keys, values, timers and news that it writes.
@@ -58,7 +64,8 @@ pub struct Limits {
 impl Limits {
     /// For a move, a timer, a join or a leave.
     pub const RULE: Self = Self {
-        steps: 50_000_000,
+        steps: 1_000_000_000,
+        growing_steps: 500_000_000,
         memory_bytes: 64 << 20,
         written_bytes: 16 << 20,
         timers: 10_000,
@@ -68,6 +75,7 @@ impl Limits {
     /// For `start` and `migrate`, which only the owner sets off.
     pub const LARGE: Self = Self {
         steps: 100_000_000_000,
+        growing_steps: u64::MAX,
         memory_bytes: 1 << 30,
         written_bytes: 1 << 30,
         timers: 1_000_000,
@@ -78,6 +86,7 @@ impl Limits {
 
     pub(crate) const INIT: Self = Self {
         steps: 2_000_000_000,
+        growing_steps: u64::MAX,
         memory_bytes: IMAGE_BYTES,
         written_bytes: 0,
         timers: 0,

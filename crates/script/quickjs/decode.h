@@ -53,8 +53,10 @@ static JSValue decode_number(char **at) {
     }
     char *digits_end = end;
     while (is_digit(*end) || *end == '.' || *end == '-' || *end == '+' || (*end | ' ') == 'e') end++;
-    if (end != digits_end) return decode_token(at, end);
+    const char *start = *at;
     *at = end;
+    // QuickJS's JSON parser would call the C library's `strtod`, which takes 470,000 steps for 1e300.
+    if (end != digits_end) return js_number(js_atod(start, NULL, 10, 0, &(JSATODTempMem){0}));
     return scale == 1 && !is_negative ? js_int64(digits) : js_number((is_negative ? -1.0 : 1.0) * digits / scale);
 }
 

@@ -28,7 +28,7 @@ export default class Market extends Game {
   auction(ctx) { ctx.showdown({ name: "lot", commitMs: 5000, revealMs: 5000 }, "close"); }
   close(ctx) { this.bids = Object.values(ctx.revealed.values); }
   tick(ctx) { this.turns += 1; ctx.after(100, "tick"); }
-  toil() { for (let i = 0; i < 45000; i++); this.turns += 1; }
+  toil() { for (let i = 0; i < 90000; i++); this.turns += 1; }
 }
 "#;
 

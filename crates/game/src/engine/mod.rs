@@ -26,7 +26,7 @@ use self::stuck::{Rescue, Stuck};
 use crate::game::{Clock, Game};
 use crate::library::{Library, Load};
 use crate::player::Sender;
-use crate::prediction::Prediction;
+use crate::prediction::{OWN_STEPS, Prediction};
 use crate::replica::{FAILED, Note, Replica};
 use crate::screen::{Batch, Desk, Opening, Part};
 use crate::{GameError, News, Outcome, View, Wait, lock};
@@ -35,8 +35,6 @@ use crate::{GameError, News, Outcome, View, Wait, lock};
 const BATCH_PARTS: usize = 1024;
 /// The engine waits while so many lie on the desk. Each view keeps a few kilobytes of an older state.
 const DESK_PARTS: usize = 8192;
-/// The steps for the player's own moves on one final state: about a thousand in JavaScript.
-const OWN_GUESS_STEPS: u64 = 250_000_000;
 
 /// How a driver has its engine work.
 #[derive(Clone, Copy)]
@@ -406,7 +404,7 @@ impl Engine {
             let guess = self.guess.get_or_insert_with(|| Prediction::on(self.view.clone()));
             guess.base = self.view.clone();
             guess.add_others(rules, shown);
-            guess.add_own(rules, &self.desk.player, own.iter(), OWN_GUESS_STEPS);
+            guess.add_own(rules, &self.desk.player, own.iter(), OWN_STEPS);
         }
         self.guess.clone()
     }

@@ -14,11 +14,10 @@ use super::{Restarts, Shared};
 use crate::engine::Order;
 use crate::outbox::Outbox;
 use crate::player::Player;
+use crate::prediction::FRAME_STEPS;
 use crate::screen::Screen;
 use crate::{Cursor, GameError, MoveId, News, Notice, Opening, View, lock, millis};
 
-/// The screen predicts its newest moves itself, and begins none after so many steps, which take a few milliseconds.
-const FRAME_STEPS: u64 = 30_000_000;
 /// A module's deepest calls need 2 MiB.
 const STACK_BYTES: usize = 8 << 20;
 

@@ -12,13 +12,12 @@ use crate::client::{Memory, Visitor};
 use crate::engine::{Engine, Manner};
 use crate::outbox::{Outbox, Record};
 use crate::player::Player;
+use crate::prediction::OWN_STEPS;
 use crate::screen::Screen;
 use crate::{GameError, Load, MoveId, News, lock};
 
 /// An update runs about half as many rules, which take a browser a few milliseconds.
 const STEPS: usize = 256;
-/// A prediction begins no move after so many steps: about a thousand in JavaScript.
-const GUESS_STEPS: u64 = 250_000_000;
 
 /// One player's copy of a game, on a client. The rules run within its updates.
 pub struct ClientSession {
@@ -107,7 +106,7 @@ impl ClientSession {
         let (Self { engine, screen, memory, drawn }, request) = (self, parse::<Request>(request)?);
         if let Some(is_predicted) = request.reads_predicted() {
             let state =
-                if is_predicted { screen.predicted(GUESS_STEPS) } else { screen.view.state() }
+                if is_predicted { screen.predicted(OWN_STEPS) } else { screen.view.state() }
                     .clone();
             return Ok(request.read(&screen.view, &state, drawn));
         }

@@ -27,7 +27,7 @@ static BUSY: LazyLock<Bytes> = LazyLock::new(|| {
 
 /// What the three pools gain in a second, and hold.
 const STEPS_PER_S: u64 = 700_000_000;
-const BURST: u64 = 1_510_000_000;
+const BURST: u64 = 4_510_000_000;
 
 fn cheater(number: u32) -> PeerId {
     PeerId(blake3::hash(&number.to_le_bytes()).into())
@@ -61,7 +61,7 @@ fn cheaters_with_any_number_of_keys_take_bounded_steps_and_hold_up_no_cheap_move
         it.wait_until(100 * rounds + 50);
         let steps = crate::library::STEPS_RUN.get() - before;
         assert!(
-            (BURST / 2..=BURST + STEPS_PER_S * (rounds + 1) / 10).contains(&steps),
+            (BURST / 3..=BURST + STEPS_PER_S * (rounds + 1) / 10).contains(&steps),
             "{keys} keys took {steps}"
         );
         assert!(it.deferred.iter().any(|it| it.0 != honest) || keys == 1);
@@ -98,8 +98,7 @@ fn a_player_who_outruns_the_world_is_slowed_and_gets_the_outcomes_of_an_idle_one
     }
     assert_eq!(town.read(ann, &["done"]), 147);
     assert!(
-        town.log.len() > moves
-            && crate::library::STEPS_RUN.get() - before > 30 * Limits::RULE.steps
+        town.log.len() > moves && crate::library::STEPS_RUN.get() - before > 3 * Limits::RULE.steps
     );
 }
 
@@ -163,4 +162,30 @@ fn one_key_that_floods_the_world_with_endless_moves_leaves_room_for_heavy_ones()
         it.apply(cheater(round as u32), 100 * round, r#"["work",10000]"#.into());
     }
     assert!(it.read(&["done"]).as_u64() >= Some(30), "only {} were taken", it.read(&["done"]));
+}
+
+#[test]
+fn one_key_that_floods_a_busy_world_holds_back_no_timer_that_needs_a_whole_offer() {
+    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&BUSY));
+    it.apply(PeerId([1; 32]), 0, r#"["later",150,500000]"#.into());
+    for round in 1..=150 {
+        (0..3).for_each(|_| it.apply(cheater(0), 100 * round, r#"["work",-1]"#.into()));
+        // These take as many steps as 2,000 usual moves a second.
+        it.apply(cheater(round as u32), 100 * round, r#"["work",25000]"#.into());
+    }
+    assert_eq!(it.read(&["rung"]), 1);
+}
+
+#[test]
+fn a_move_that_is_too_heavy_for_a_frame_is_predicted_by_the_engine() {
+    let mut town = Town::new(&BUSY);
+    let ann = town.join(1);
+    town.converge();
+    town.play(ann, r#"["work",100000]"#);
+    let before = crate::library::STEPS_RUN.get();
+    assert_eq!(read(town.peers[ann].screen.predicted(1_000_000), &["done"]), 0);
+    assert!(crate::library::STEPS_RUN.get() - before <= crate::prediction::FRAME_STEPS);
+    town.work(ann, usize::MAX);
+    assert_eq!(read(town.peers[ann].screen.predicted(1_000_000), &["done"]), 1);
+    assert_eq!(town.read(ann, &["done"]), 0);
 }

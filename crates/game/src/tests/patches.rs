@@ -94,7 +94,7 @@ fn a_patch_is_refused_if_its_rules_could_not_use_an_entry() {
         class(&format!(
             r#"static version = {version}; static tables = [{tables}]; land = {{}}; names = {{}}; map = [];
             start() {{
-              for (let at = 0; at < 30000; at++) this.land[at] = this.map.push(1, 2, 3);
+              for (let at = 0; at < 300000; at++) this.land[at] = this.map.push(1, 2, 3);
               this.names["😀"[0]] = this.names.ann = 1;
             }}
             {more}"#
@@ -150,19 +150,19 @@ fn a_patch_reaches_more_topics_than_its_peer_takes_events_at_once() {
 }
 
 #[test]
-fn known_issue_a_patch_is_taken_although_no_rule_could_use_its_long_fractions() {
+fn a_patch_is_refused_if_no_rule_could_use_its_long_fractions() {
     let [old, new] = ["'roots'", ""].map(|tables| {
         class(&format!(
             "static tables = [{tables}]; static moves = {{ add: [] }}; roots = {{}};
-            start() {{ for (let at = 0; at < 8000; at++) this.roots[at] = Math.sqrt(at); }}
+            start() {{ for (let at = 0; at < 100000; at++) this.roots[at] = Math.sqrt(at); }}
             add() {{ this.roots[0]++; }}"
         ))
     });
     let (mut town, ann, _) = pair(&old);
-    assert_eq!(town.activate(ann, &new, false), Outcome::Taken);
+    assert_refused(town.activate(ann, &new, false), "static tables");
     add(&mut town, ann, 1);
     town.converge();
-    assert_refused(town.peers[ann].outcomes.last().unwrap().1.clone(), "of the field roots");
+    assert_eq!(town.read(ann, &["roots", "0"]), 1);
 }
 
 #[test]

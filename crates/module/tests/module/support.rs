@@ -62,8 +62,9 @@ pub fn run_with(file: &[u8], state: &mut State, input: &[u8], limits: Limits) ->
     ran
 }
 
+/// It has a twentieth of a rule's steps, since the second engine is slow.
 pub fn run(rule: &str, more: &str, state: &mut State) -> Ran {
-    run_with(&file(rule, more), state, b"[7]", Limits::RULE)
+    run_with(&file(rule, more), state, b"[7]", Limits { steps: 50_000_000, ..Limits::RULE })
 }
 
 /// All that must be the same on every machine.

@@ -157,11 +157,40 @@ fn a_move_that_is_refused_or_malformed_changes_nothing() {
 #[test]
 fn a_rule_that_a_large_entry_has_cost_its_steps_names_that() {
     let mut game = Playing::evaluating();
-    let fill = "this.t.a = this.l = Array.from({ length: 30000 }, (_, at) => ({ at }))";
+    let fill = "this.t.a = this.l = Array.from({ length: 120000 }, (_, at) => Math.sqrt(at))";
     assert_eq!(game.run("move", json!(["act", fill, 0]), Limits::LARGE).verdict, Verdict::Taken);
     for (code, words) in
         [("this.l.pop()", "kB of the field l, so make"), ("this.t.a.pop()", "kB in t")]
     {
         assert_has(&format!("{:?}", game.play(json!(["act", code, 0])).verdict), words);
+    }
+}
+
+#[test]
+fn no_field_grows_until_rules_cannot_use_it() {
+    for item in [
+        "Math.sqrt(at + 2)",
+        "({ at, name: 'plot', rent: 5 })",
+        "'привет, как дела у тебя'",
+        "1e300",
+        "5e-324",
+    ] {
+        let (mut game, mut rng) =
+            (Playing::evaluating(), fastrand::Rng::with_seed(item.len() as u64));
+        let grow = format!("for (let at = 0; at < a; at++) this.l.push({item})");
+        // A player halves its additions each time that one fails.
+        let (mut count, mut words) = (rng.u32(30_000..60_000), String::new());
+        for _ in 0..12 {
+            if let Verdict::Failed(_, why) = game.play(json!(["act", grow, count])).verdict {
+                count /= 2;
+                words += &why;
+            }
+        }
+        assert_has(&words, "l may not grow");
+        let ran = game.play(json!(["act", "this.l.pop()", 0]));
+        assert!(
+            ran.verdict == Verdict::Taken && ran.steps < Limits::RULE.steps * 3 / 4,
+            "{item}: {ran:?}"
+        );
     }
 }

@@ -140,3 +140,43 @@ fn a_move_has_the_steps_for_a_field_of_many_prices() {
     game.run("move", json!(["act", fill, 0]), Limits::LARGE);
     assert_eq!(game.act("ctx.tell(this.l.pop())"), -299.99);
 }
+
+#[test]
+fn a_move_has_the_steps_for_ordinary_searches_and_sorts() {
+    let search = "const side = SIZE, seen = new Set(['0,0']), queue = [[0, 0]];
+        for (const [x, y] of queue) for (const [dx, dy] of [[0, 1], [1, 0], [0, -1], [-1, 0]]) {
+            const [nx, ny] = [x + dx, y + dy], key = `${nx},${ny}`;
+            if (nx >= 0 && ny >= 0 && nx < side && ny < side && !seen.has(key)) seen.add(key), queue.push([nx, ny]);
+        }
+        ctx.tell(Math.sqrt(seen.size))";
+    let sort =
+        "const all = Array.from({ length: SIZE }, (_, id) => ({ id, score: (id * 7919) % 10007 }));
+        ctx.tell(all.sort((a, b) => b.score - a.score).length)";
+    let fill = "for (let at = 0; at < SIZE; at++) this.t[at] = { rent: 1 }; ctx.tell(SIZE)";
+    let visit =
+        "let sum = 0; for (const it of Object.values(this.t)) sum += it.rent++; ctx.tell(sum)";
+    let mut game = Playing::evaluating();
+    for (code, size) in
+        [(search, 30), (search, 70), (sort, 3_000), (sort, 20_000), (fill, 25_000), (visit, 25_000)]
+    {
+        let ran = game.play(json!(["act", code.replace("SIZE", &size.to_string()), 0]));
+        assert_eq!(
+            (ran.verdict, ran.told[0].get()),
+            (Verdict::Taken, &*size.to_string()),
+            "{code}"
+        );
+    }
+}
+
+#[test]
+fn any_number_is_kept_to_the_bit() {
+    let (mut game, mut rng) = (Playing::evaluating(), fastrand::Rng::with_seed(1));
+    for _ in 0..20 {
+        let any = |at| if at % 2 == 0 { f64::from_bits(rng.u64(..)) } else { rng.f64() - 0.5 };
+        let numbers = Vec::from_iter((0..200).map(any).filter(|it| it.is_finite()));
+        assert_eq!(game.play(json!(["act", "this.l = a", numbers])).verdict, Verdict::Taken);
+        let bits = game
+            .act("ctx.tell([...new BigUint64Array(Float64Array.from(this.l).buffer)].map(String))");
+        assert_eq!(bits, json!(Vec::from_iter(numbers.iter().map(|it| it.to_bits().to_string()))));
+    }
+}
