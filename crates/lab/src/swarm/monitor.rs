@@ -97,7 +97,9 @@ async fn watch(
         let Ok(status) = api.status().await else { continue };
         // A small world has not formed until its members sit, and could not bear a scenario's faults.
         let is_in = status.state == Phase::Live && !status.reason.contains("waiting for its seat");
-        if is_in && !std::mem::replace(&mut live, true) {
+        // Nor can it take moves until the founder's module has reached it, which takes as long as that line is slow.
+        let can_play = status.game.as_ref().is_none_or(|it| it.state == "ready");
+        if is_in && can_play && !std::mem::replace(&mut live, true) {
             report.send(Sighting::Live).ok()?;
         }
         if status.state == Phase::Diverged && !std::mem::replace(&mut diverged, true) {
