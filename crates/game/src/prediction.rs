@@ -101,14 +101,15 @@ impl Prediction {
             }
             let is_stranger =
                 || self.base.replica.iter().any(|it| it.is_stranger(&player.world, player.id));
-            let before = (self.state.clone(), self.moves);
+            let ungreeted = self.own.is_none().then(|| self.state.clone());
             if self.own.is_none() && is_stranger() {
                 self.guess(rules, me, Rule::Joined, OWN_STEPS);
             }
             let taken = self.guess(rules, me, Rule::Move(json), most);
             if most < OWN_STEPS && taken >= RULE_STEPS + most {
                 // It is too heavy for a frame. The engine makes a prediction of its own, which replaces this.
-                (self.state, self.moves) = before;
+                ungreeted.into_iter().for_each(|it| self.state = it);
+                self.moves -= 1;
                 return false;
             }
             (self.own, steps) = (Some(*id), steps.saturating_sub(taken));

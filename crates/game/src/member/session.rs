@@ -48,6 +48,17 @@ impl JsonSession {
         Self::start(node, opening, true, Arc::default())
     }
 
+    /// The same for a program that looks at the state only when it [is in step](Self::is_in_step). The rules then
+    /// keep no state for each piece of news, which saves about a fifth of their time.
+    pub fn open_in_batches(node: Node, opening: Opening) -> Result<Self, GameError> {
+        Self::start(node, opening, false, Arc::default())
+    }
+
+    /// Whether the program has been given all the news that has led to the state.
+    pub fn is_in_step(&self) -> bool {
+        self.screen.is_between_batches()
+    }
+
     /// Unless it `is_stepwise`, the state is in step with the news only after each update.
     pub(crate) fn start(
         node: Node,

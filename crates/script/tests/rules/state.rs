@@ -1,4 +1,4 @@
-use murmuration_module::{Limits, Verdict};
+use murmuration_module::{Limits, State, Verdict};
 use serde_json::json;
 
 use crate::support::Playing;
@@ -178,5 +178,29 @@ fn any_number_is_kept_to_the_bit() {
         let bits = game
             .act("ctx.tell([...new BigUint64Array(Float64Array.from(this.l).buffer)].map(String))");
         assert_eq!(bits, json!(Vec::from_iter(numbers.iter().map(|it| it.to_bits().to_string()))));
+    }
+}
+
+#[test]
+fn a_rule_that_fails_after_any_writes_leaves_the_state_as_it_was() {
+    let (mut game, mut rng) = (Playing::evaluating(), fastrand::Rng::with_seed(2));
+    for _ in 0..300 {
+        let mut write = |_| match (rng.u8(..20), rng.u8(..30)) {
+            (0, _) => "this.t = {};".into(),
+            (1, key) => format!("delete this.f{};", key % 3),
+            (2..5, key) => format!("this.f{} = {key};", key % 3),
+            (5, key) => format!("this.t[{key}] = 'x'.repeat(2000);"),
+            (6..10, key) => format!("delete this.t[{key}];"),
+            (value, key) => format!("this.t[{key}] = {value};"),
+        };
+        let code = String::from_iter((0..30).map(&mut write).take(1 + game.state.count("t")));
+        let (before, written_bytes) = (game.state.encode(), rng.u64(..150));
+        let ran =
+            game.run("move", json!(["act", code, 0]), Limits { written_bytes, ..Limits::RULE });
+        if ran.verdict != Verdict::Taken {
+            assert!(game.state.encode() == before, "{code}");
+            assert_eq!(game.state.root(), State::decode(&before).unwrap().root());
+            game.act(&code);
+        }
     }
 }

@@ -14,7 +14,7 @@ use tracing::{debug, error, info, warn};
 use super::feed::Feed;
 use crate::GameReport;
 
-/// Requests get their turn after this many pieces of news.
+/// Requests get their turn after about this many pieces of news.
 const MOST_AT_ONCE: usize = 512;
 /// Some events move the game on and make no news, such as one that shows an account.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -64,8 +64,8 @@ impl Runner {
         let (post, board) = watch::channel(Board { waiting, ..Board::default() });
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let opened =
-            JsonSession::open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
+        let open = if screen.is_some() { JsonSession::open } else { JsonSession::open_in_batches };
+        let opened = open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
         std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
             let outcome = opened.and_then(|session| {
                 let (activations, warned) = Default::default();
@@ -202,7 +202,7 @@ impl Desk<'_> {
             let mut line = serde_json::to_vec(&notice).expect("news has JSON");
             line.push(b'\n');
             batch.push((notice, loaded, line.into_boxed_slice().into()));
-            next = match batch.len() < MOST_AT_ONCE {
+            next = match batch.len() < MOST_AT_ONCE || !self.session.is_in_step() {
                 true => self.session.next_timeout(Duration::ZERO),
                 false => Ok(None),
             };
@@ -211,8 +211,7 @@ impl Desk<'_> {
             (self.session.view().clone(), Instant::now(), self.session.node().id());
         let mut settled = Vec::new();
         self.post.send_modify(|board| {
-            // More news of the last position may be waiting.
-            board.passed = view.position() - u64::from(batch.len() == MOST_AT_ONCE);
+            board.passed = view.position();
             (board.view, board.is_named) = (view, self.session.is_named());
             for (Notice { news, cursor }, loaded, line) in batch {
                 if let Some(words) = failure(&news) {
