@@ -11,6 +11,7 @@
 //! ```
 
 mod advice;
+mod allocator;
 mod api;
 mod arrivals;
 mod client;
@@ -24,6 +25,8 @@ mod signals;
 mod worker;
 
 pub use advice::remedy;
+#[doc(hidden)]
+pub use allocator::return_freed_memory;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::{Addresses, check_tokens};

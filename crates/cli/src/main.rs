@@ -8,6 +8,7 @@ mod demo;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
@@ -17,6 +18,11 @@ use crate::commands::{
     Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status,
     tail, world,
 };
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+/// A hundred usual rounds, in which a peer's needs have risen and fallen many times.
+const KEEP_FREED_MEMORY: Duration = Duration::from_secs(10);
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
@@ -86,6 +92,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    murmuration_cli::return_freed_memory(Some(KEEP_FREED_MEMORY));
     let program = match parse() {
         Ok(program) => program,
         Err(error) => return fail(&error, false),
