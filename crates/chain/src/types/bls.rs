@@ -75,7 +75,8 @@ pub enum Scheme {
 
 impl PartialEq for VoteKey {
     fn eq(&self, other: &Self) -> bool {
-        self.0.bytes == other.0.bytes
+        // Councils share their members' keys, and to read 2,048 of them would miss the cache each time.
+        Arc::ptr_eq(&self.0, &other.0) || self.0.bytes == other.0.bytes
     }
 }
 

@@ -4,8 +4,8 @@
 //! log and after each sync, and stops if another has taken its place. So a peer that was paused destroys nothing when it
 //! wakes. A newcomer whose locks may not have met the last writer's first watches the log, and yields if that grows.
 
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
@@ -21,6 +21,7 @@ const WATCH: Duration = Duration::from_secs(2);
 const RECENT: Duration = Duration::from_secs(10);
 /// Time for a write that the last writer had begun.
 const LAST_WRITE: Duration = Duration::from_millis(200);
+const MARK_BYTES: usize = 64;
 
 /// It lasts until it is dropped, or another process takes it.
 pub(crate) struct Claim {
@@ -64,9 +65,12 @@ impl Claim {
     /// Fails if another process has claimed the folder since.
     pub fn check(&self) -> io::Result<()> {
         let problem = "it was replaced while the peer ran, by a backup or by another process that now has this folder";
-        let check = || match if_present(fs::read(&self.path))? {
-            Some(mark) if mark != self.mark => Err(io::Error::other(problem)),
-            _ => Ok(()),
+        // This runs four times in each commit. With the length known it takes three system calls, and not five.
+        let check = || {
+            let Some(file) = if_present(File::open(&self.path))? else { return Ok(()) };
+            let mut mark = Vec::with_capacity(MARK_BYTES);
+            file.take(MARK_BYTES as u64).read_to_end(&mut mark)?;
+            if mark == self.mark { Ok(()) } else { Err(io::Error::other(problem)) }
         };
         check().map_err(naming(&self.path))
     }
