@@ -462,6 +462,10 @@ paths:
           in: query
           description: The oldest position that will do. After a `lost` gap, its `through`.
           schema: { $ref: "#/components/schemas/Position" }
+        - name: at_most
+          in: query
+          description: In a world with a module, the newest position that will do. The peer then gives only one that it holds.
+          schema: { $ref: "#/components/schemas/Position" }
       responses:
         "200":
           description: The game's own bytes.
@@ -1221,7 +1225,7 @@ components:
 
     Game:
       type: object
-      required: [state, reason, module, version, position, hash, entries, bytes, failures, last_failure]
+      required: [state, reason, module, version, position, hash, rescued_at, entries, bytes, failures, last_failure]
       properties:
         state: { enum: [ready, joining, holding, gap, desync, recovery, rules, stopped] }
         reason: { type: string, description: "Why, in a sentence for people." }
@@ -1229,6 +1233,7 @@ components:
         version: { type: [integer, "null"], description: The version of that module's rules. }
         position: { $ref: "#/components/schemas/Position" }
         hash: { type: [string, "null"], description: As in `/v1/state`. }
+        rescued_at: { type: integer, description: "The position of the owner's last rescue, or zero." }
         entries: { type: integer, description: The fields and rows of the state. }
         bytes: { type: integer, description: Their size. }
         failures: { type: integer, description: The rules that have failed since the peer started. }

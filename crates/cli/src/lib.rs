@@ -13,6 +13,7 @@
 mod advice;
 mod allocator;
 mod api;
+mod archive;
 mod arrivals;
 mod client;
 mod daemon;
@@ -27,13 +28,14 @@ mod worker;
 pub use advice::remedy;
 #[doc(hidden)]
 pub use allocator::return_freed_memory;
+pub use archive::Archive;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::{Addresses, check_tokens};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
     LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,
-    RollReport, ShortfallReport, SnapshotReport, Turn,
+    RollReport, ShortfallReport, SnapshotReport, Turn, state_path,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
 #[doc(hidden)]

@@ -167,6 +167,9 @@ pub struct GameReport {
     pub position: u64,
     /// The hash of that state.
     pub hash: Option<String>,
+    /// The position of the owner's last rescue, or zero.
+    #[serde(default)]
+    pub rescued_at: u64,
     /// How many fields and rows the state has.
     pub entries: u64,
     /// Their size.
@@ -270,4 +273,10 @@ impl From<murmuration::Desync> for DesyncReport {
         let murmuration::Desync { own, sealed, is_settled } = desync;
         Self { own: own.into(), sealed: sealed.into(), is_settled, message: desync.to_string() }
     }
+}
+
+/// The names in a path into a game's state, such as `land/7`. It is a JSON pointer, whose first slash may be left out.
+pub fn state_path(text: &str) -> Vec<String> {
+    let parts = text.strip_prefix('/').unwrap_or(text).split_terminator('/');
+    parts.map(|it| it.replace("~1", "/").replace("~0", "~")).collect()
 }

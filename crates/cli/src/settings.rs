@@ -108,6 +108,10 @@ pub struct PeerArgs {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub retention_mib: u32,
 
+    /// Keep all history, for `game replay`, from now until DIR/archive is deleted
+    #[arg(long, env = "MURMURATION_ARCHIVE", value_parser = BoolishValueParser::new())]
+    pub archive: bool,
+
     /// Serve clients, such as browsers, that have a link [default: only for `host`]
     #[arg(long, value_name = "BOOL", env = "MURMURATION_GATEWAY", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = "Clients")]
@@ -181,6 +185,10 @@ impl RunArgs {
 }
 
 impl PeerArgs {
+    pub(crate) fn archives(&self) -> bool {
+        self.archive || crate::Archive::of(&self.data).exists()
+    }
+
     /// Adds these settings to options that say which world to be in.
     pub fn apply(&self, mut options: Options) -> anyhow::Result<Options> {
         options.rules = self.rules.clone();
@@ -206,7 +214,8 @@ impl PeerArgs {
         options.follow_only = self.follow_only;
         let has_module = options.game.is_some() || options.world.world.module().is_some();
         options.no_game = self.no_game && !has_module;
-        options.retention_bytes = u64::from(self.retention_mib) << 20;
+        let retention_mib = if self.archives() { u32::MAX } else { self.retention_mib };
+        options.retention_bytes = u64::from(retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
         Ok(options)
     }

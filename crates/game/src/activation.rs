@@ -64,3 +64,8 @@ impl Terms {
         (it.terms.serial > last && is_signed()).then_some(it.terms)
     }
 }
+
+/// The module that an event activates, if the world's owner has signed it.
+pub fn activated_module(world: &World, payload: &Bytes) -> Option<ModuleId> {
+    Terms::in_event(world, payload, 0).map(|it| it.module())
+}

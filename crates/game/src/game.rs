@@ -95,6 +95,11 @@ pub(crate) fn offer_of(position: Position, bytes: &Bytes) -> Option<Offer> {
     types::Manifest::of(&Snapshot { position, bytes: bytes.clone() }).map(|it| it.offer())
 }
 
+/// Whether a game with a module has made this snapshot.
+pub fn is_snapshot(bytes: &Bytes) -> bool {
+    Game::has_made(bytes)
+}
+
 impl Stage<'_> {
     /// Works on a replica. Unless it is the player's, its news is dropped.
     fn on<T>(

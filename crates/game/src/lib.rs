@@ -14,7 +14,7 @@
 //! | `member`, `client` | The engine's two links. A member's has a thread of its own |
 //! | [`shell`] | A session as JSON, for other languages |
 //! | `typed` | A session and a script with a game's own Rust types |
-//! | `script` | Playing with no network |
+//! | `script`, `chronicle` | Playing with no network, and a world's past as lines |
 
 #![forbid(unsafe_code)]
 
@@ -22,6 +22,7 @@ mod accounts;
 mod activation;
 mod allowance;
 mod bids;
+mod chronicle;
 mod client;
 mod engine;
 mod envelope;
@@ -52,8 +53,10 @@ mod vetting;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+pub use activation::activated_module;
+pub use chronicle::{Chronicle, LineCursor, Point};
 pub use error::GameError;
-pub use game::SNAPSHOT_STEP;
+pub use game::{SNAPSHOT_STEP, is_snapshot};
 pub use library::Load;
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};

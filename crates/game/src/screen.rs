@@ -40,6 +40,7 @@ pub struct View {
     pub(crate) before_timers: Option<Arc<Replica>>,
     pub(crate) module: Option<Module>,
     pub(crate) position: Position,
+    pub(crate) rescued_at: Position,
     pub(crate) time: Duration,
 }
 
@@ -53,6 +54,11 @@ impl View {
     /// The last position that it includes.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The position of the owner's last activation that took effect at an earlier one, or zero.
+    pub fn rescued_at(&self) -> Position {
+        self.rescued_at
     }
 
     /// The world's time, as far as it has got.

@@ -10,9 +10,10 @@ use murmuration_client::{Delivery, Item, Presence};
 use murmuration_module::ModuleId;
 
 use crate::activation::Terms;
+use crate::engine::Rescue;
 use crate::game::{Game, Progress};
 use crate::library::{Halt, Library, Load};
-use crate::replica::{Note, Stage};
+use crate::replica::{Note, Replica, Stage};
 use crate::{GameError, News, Notice, Outcome, View};
 
 /// One thing that happens in a made-up world.
@@ -57,13 +58,32 @@ pub struct Replay {
     game: Option<Game>,
     time: Duration,
     notes: Vec<Note>,
+    /// The activations ahead that take effect before their own positions, and the serial number of the last of any kind.
+    rescues: (Vec<Rescue>, u64),
+}
+
+/// What a replay has done with an item.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Advance {
+    /// A timer or a rescue came first, so it must be given the item again.
+    Fired,
+    Applied,
 }
 
 impl Replay {
     /// It gives the news of `topic`, or else of all.
     pub fn new(load: Load, world: &World, topic: Option<Topic>, modules: Modules) -> Self {
         let (world, library) = (world.clone(), Library::new(load));
-        Self { world, modules, library, topic, game: None, time: Duration::ZERO, notes: Vec::new() }
+        Self {
+            world,
+            modules,
+            library,
+            topic,
+            game: None,
+            time: Duration::ZERO,
+            notes: Vec::new(),
+            rescues: Default::default(),
+        }
     }
 
     /// Goes on from a snapshot.
@@ -72,6 +92,24 @@ impl Replay {
             || GameError::Broken("that snapshot is damaged, or no module has made it".into());
         (self.game, self.time) = (Some(Game::decode(snapshot).ok_or_else(other)?), Duration::ZERO);
         Ok(())
+    }
+
+    /// Looks at an item before any is applied. A replay that will pass the base of a rescue must foresee every item up to that rescue.
+    pub fn foresee(&mut self, item: &Item) {
+        let (rescues, serial) = &mut self.rescues;
+        let last = self.game.iter().map(Game::activation).fold(*serial, u64::max);
+        let Delivery::Event(event) = &item.delivery else { return };
+        let Some(terms) = Terms::in_event(&self.world, &event.payload, last) else { return };
+        *serial = terms.serial;
+        if let Some(base) = terms.base {
+            rescues.retain(|it| it.base.position < base.position);
+            rescues.push(Rescue { terms, base, position: event.position, has_failed: false });
+        }
+    }
+
+    /// Where the earliest rescue that it has foreseen takes effect. It cannot go on from a later snapshot.
+    pub fn first_rescue(&self) -> Option<Position> {
+        self.rescues.0.first().map(|it| it.base.position)
     }
 
     fn with<T>(
@@ -93,45 +131,114 @@ impl Replay {
         }
     }
 
-    fn begin(&mut self, module: Option<ModuleId>) -> Result<(), GameError> {
-        let module = module.ok_or_else(|| {
-            GameError::Broken(
-                "this world began with no module, so replay it from a snapshot".into(),
-            )
-        })?;
-        self.game = Some(
-            self.with(|_, stage| Game::begin(stage, module, None, None))?
-                .map_err(GameError::Broken)?,
-        );
+    fn begin(&mut self, module: ModuleId) -> Result<(), GameError> {
+        let begun = self.with(|_, stage| Game::begin(stage, module, None, None))?;
+        self.game = Some(begun.map_err(GameError::Broken)?);
         Ok(())
     }
 
-    fn step(&mut self, item: &Item) -> Result<(), GameError> {
-        self.time = item.time;
-        loop {
-            match self.with(|game, stage| game.as_mut().expect("it has begun").step(stage, item))? {
-                Progress::Fired => {}
-                Progress::Applied { .. } => return Ok(()),
-                Progress::Rescue(_) => {
-                    let position = item.place.position;
-                    return Err(GameError::Broken(format!(
-                        "the owner's activation at position {position} has replaced earlier outcomes, so replay from a snapshot at or after it"
-                    )));
-                }
-            }
+    /// Begins the world's game, unless it has one from a snapshot. Returns whether it has begun one.
+    fn begin_world(&mut self) -> Result<bool, GameError> {
+        if self.game.is_some() {
+            return Ok(false);
         }
+        let rescue = self.rescues.0.first().filter(|it| it.base.position == Position(0)).copied();
+        let founding = self.world.module().map(ModuleId);
+        let none = || {
+            GameError::Broken("this world began with no module, so it can be replayed only from a snapshot that a module has made".into())
+        };
+        let rescued = rescue
+            .map(|it| self.with(|_, stage| Game::begin(stage, it.terms.module(), None, None)));
+        match rescued.transpose()? {
+            Some(Ok(game)) => self.game = Some(game),
+            // A rescue that fails to start changes nothing.
+            _ => self.begin(founding.ok_or_else(none)?)?,
+        }
+        rescue
+            .zip(self.game.as_mut())
+            .into_iter()
+            .for_each(|(it, game)| game.note_rescue(it.terms.serial, it.position));
+        Ok(true)
+    }
+
+    /// The same, and it takes the rules' first topic if it was given none.
+    pub(crate) fn open(&mut self) -> Result<bool, GameError> {
+        let has_begun = self.begin_world()?;
+        let module = self.game.as_ref().expect("it has begun").replicas[0].module();
+        let has_chosen = self.choose_topic(module)?;
+        if has_begun && has_chosen {
+            // It has told the news of every topic.
+            (self.game, self.notes) = (None, Vec::new());
+            self.begin_world()?;
+        }
+        Ok(has_begun)
+    }
+
+    /// Refuses a topic that the rules lack. With none it takes their first, and returns whether there is one.
+    fn choose_topic(&mut self, module: ModuleId) -> Result<bool, GameError> {
+        let topics = self
+            .with(|_, stage| Ok(stage.library.get(module)?.module().manifest().topics.clone()))?;
+        match &self.topic {
+            None => {
+                self.topic = topics.first().and_then(|it| it.parse().ok());
+                Ok(self.topic.is_some())
+            }
+            Some(it) if topics.contains(&it.to_string()) => Ok(false),
+            Some(it) => Err(GameError::BadRequest(format!(
+                "{:?} is not among this game's `topics`",
+                it.to_string()
+            ))),
+        }
+    }
+
+    /// The replica of its topic, once it is open.
+    pub(crate) fn own(&self) -> &Replica {
+        self.game
+            .as_ref()
+            .and_then(|it| it.replica(self.topic.as_ref()))
+            .expect("its topic was checked")
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.game.as_ref().map_or(Position(0), |it| it.clock.position)
+    }
+
+    /// Fires one timer, or takes a rescue that is due, or else applies the item.
+    pub(crate) fn advance(&mut self, item: &Item) -> Result<Advance, GameError> {
+        self.time = item.time;
+        let game = self.game.as_ref().expect("it has begun");
+        let rescue = self.rescues.0.iter().find(|it| it.terms.serial > game.activation());
+        let due = rescue
+            .filter(|it| game.has_reached((it.base.position, Some(it.base.time_ms)), Some(item)))
+            .copied();
+        let advance = self.with(|game, stage| {
+            let game = game.as_mut().expect("it has begun");
+            Ok(match due {
+                Some(it) if game.fire(stage, it.base.time_ms)? => Some(Advance::Fired),
+                Some(it) => it.apply(game, stage).map(|()| Some(Advance::Fired))?,
+                None => match game.step(stage, item)? {
+                    Progress::Fired => Some(Advance::Fired),
+                    Progress::Applied { .. } => Some(Advance::Applied),
+                    Progress::Rescue(_) => None,
+                },
+            })
+        })?;
+        advance.ok_or_else(|| GameError::Broken(format!("the owner's rescue at position {} has replaced earlier outcomes, so replay those again", item.place.position)))
+    }
+
+    fn step(&mut self, item: &Item) -> Result<(), GameError> {
+        while self.advance(item)? != Advance::Applied {}
+        Ok(())
     }
 
     /// Takes the stream's next item, which is no lost gap, and returns the news of it and of the timers before it.
     pub fn apply(&mut self, item: &Item) -> Result<Vec<Notice>, GameError> {
-        if self.game.is_none() {
-            self.begin(self.world.module().map(ModuleId))?;
-        }
+        self.begin_world()?;
         self.step(item)?;
         Ok(self.take_news().collect())
     }
 
-    fn take_news(&mut self) -> impl Iterator<Item = Notice> {
+    pub(crate) fn take_news(&mut self) -> impl Iterator<Item = Notice> {
         self.notes.drain(..).filter_map(|it| {
             if let Note::News(news, cursor) = it { Some(Notice { news, cursor }) } else { None }
         })
@@ -154,6 +261,7 @@ impl Replay {
             replica,
             module,
             position: game.clock.position,
+            rescued_at: game.clock.rescued_at,
             time: self.time.max(Duration::from_millis(game.time_ms)),
         }
     }
@@ -169,19 +277,8 @@ pub fn run_script(
     let owner = Identity::from_secret([7; 32]);
     let mut replay = Replay::new(load, &World::new(owner.id()), topic, Box::new(|_| None));
     let id = replay.library.add(module);
-    let topics =
-        replay.with(|_, stage| Ok(stage.library.get(id)?.module().manifest().topics.clone()))?;
-    match &replay.topic {
-        None => replay.topic = topics.first().and_then(|it| it.parse().ok()),
-        Some(it) if topics.contains(&it.to_string()) => {}
-        Some(it) => {
-            return Err(GameError::BadRequest(format!(
-                "{:?} is not among this game's `topics`",
-                it.to_string()
-            )));
-        }
-    }
-    replay.begin(Some(id))?;
+    replay.choose_topic(id)?;
+    replay.begin(id)?;
     let (mut run, mut digest) =
         (Run { replay, owner, openings: Vec::new() }, blake3::Hasher::new());
     let (mut outcomes, mut news) = (Vec::new(), Vec::new());

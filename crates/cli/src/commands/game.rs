@@ -1,4 +1,4 @@
-//! `murmuration game`: building a world's rules, and patching them.
+//! `murmuration game`: building a world's rules, patching them, and replaying them.
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +17,8 @@ pub enum Command {
     Build(Build),
     /// Have a running world play by another module, from one position on; this needs the owner's key
     Activate(Activate),
+    /// Print a stretch of the game's past as JSON lines of outcomes, news and changed entries, or its state at a place
+    Replay(super::replay::Replay),
 }
 
 #[derive(clap::Args)]
@@ -59,6 +61,7 @@ impl Command {
         match self {
             Self::Build(build) => build.run(output),
             Self::Activate(activate) => activate.run(output).await,
+            Self::Replay(replay) => replay.run().await,
         }
     }
 }

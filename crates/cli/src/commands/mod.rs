@@ -12,6 +12,7 @@ mod owner;
 pub mod plan;
 pub mod publish;
 pub mod repair;
+mod replay;
 pub mod roots;
 pub mod status;
 mod symptoms;

@@ -29,6 +29,7 @@ mod places;
 mod refusals;
 mod reopening;
 mod repairs;
+mod replay;
 mod roots;
 mod rules;
 mod sleeping;

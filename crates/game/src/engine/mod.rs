@@ -22,7 +22,8 @@ use self::feed::{Feed, OTHER_HISTORY};
 pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
-use self::stuck::{Rescue, Stuck};
+pub(crate) use self::stuck::Rescue;
+use self::stuck::Stuck;
 use crate::game::{Clock, Game};
 use crate::library::{Library, Load};
 use crate::player::Sender;
@@ -196,6 +197,7 @@ impl Engine {
             replica: Some(replica),
             module: Some(module),
             position: game.clock.position,
+            rescued_at: game.clock.rescued_at,
             time,
         })
     }

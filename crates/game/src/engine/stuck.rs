@@ -46,7 +46,7 @@ pub(super) enum Cause {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Rescue {
+pub(crate) struct Rescue {
     pub terms: Terms,
     pub base: Base,
     /// That of its event.

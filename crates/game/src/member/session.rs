@@ -130,6 +130,7 @@ impl JsonSession {
             replica: Some(replica),
             module,
             position: game.clock.position,
+            rescued_at: game.clock.rescued_at,
             time: Duration::from_millis(game.time_ms),
         })
     }

@@ -25,7 +25,7 @@ fn ledger(version: u32, topics: &str) -> Bytes {
     ))
 }
 
-static LEDGERS: LazyLock<[[Bytes; 3]; 2]> = LazyLock::new(|| {
+pub(super) static LEDGERS: LazyLock<[[Bytes; 3]; 2]> = LazyLock::new(|| {
     ["", r#""north", "south""#].map(|topics| [1, 2, 3].map(|it| ledger(it, topics)))
 });
 

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod bids;
+mod chronicles;
 mod contexts;
 mod faults;
 mod patches;

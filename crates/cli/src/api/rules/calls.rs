@@ -53,7 +53,7 @@ fn no_game(why: &str) -> ApiError {
 }
 
 impl Api {
-    pub(super) fn require_module(&self) -> Result<(), ApiError> {
+    pub(in crate::api) fn require_module(&self) -> Result<(), ApiError> {
         self.game.has_module().then_some(()).ok_or_else(|| {
             no_game("this world has no module of rules; found one with --game, or see `murmuration game activate`")
         })
@@ -199,8 +199,7 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
             (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
         })
         .await?;
-    let parts = text.strip_prefix('/').unwrap_or(&text).split_terminator('/');
-    let path = Vec::from_iter(parts.map(|it| it.replace("~1", "/").replace("~0", "~")));
+    let path = crate::state_path(&text);
     let is_table = matches!(&path[..], [field] if view.state().field(field) == Some(Field::Table));
     let page = (after.is_some() || limit.is_some()).then_some((after, limit.unwrap_or(usize::MAX)));
     if page.is_some() && !is_table {

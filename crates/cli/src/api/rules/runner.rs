@@ -130,6 +130,7 @@ impl Runner {
             version: view.manifest().map(|it| it.version),
             position: view.position().0,
             hash: None,
+            rescued_at: view.rescued_at().0,
             entries: view.state().store().len() as u64,
             bytes: view.state().store().bytes(),
             failures,
