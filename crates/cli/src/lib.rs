@@ -11,12 +11,12 @@
 //! ```
 
 mod advice;
-mod allocator;
 mod api;
 mod arrivals;
 mod client;
 mod daemon;
 mod data_dir;
+mod huge_pages;
 mod messages;
 mod proof;
 mod server;
@@ -25,11 +25,11 @@ mod signals;
 mod worker;
 
 pub use advice::remedy;
-#[doc(hidden)]
-pub use allocator::return_freed_memory;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::{Addresses, check_tokens};
+#[doc(hidden)]
+pub use huge_pages::{return_freed_memory, use_huge_pages_for_code};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
     LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,

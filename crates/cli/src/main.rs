@@ -99,6 +99,9 @@ fn main() -> ExitCode {
     };
     let json = program.json;
     let is_peer = matches!(program.command, Command::Run(_) | Command::Host(_) | Command::Join(_));
+    if is_peer {
+        murmuration_cli::use_huge_pages_for_code();
+    }
     // This thread is the peer's. The disk and the API have their own.
     let runtime = murmuration::runtime().expect("a process can always make its first runtime");
     let outcome = runtime.block_on(execute(program.command, Output { json }));
