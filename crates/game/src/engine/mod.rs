@@ -18,7 +18,7 @@ use murmuration_chain::types::{Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
-use self::feed::Feed;
+use self::feed::{Feed, OTHER_HISTORY};
 pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
@@ -26,7 +26,7 @@ use self::stuck::{Rescue, Stuck};
 use crate::game::{Clock, Game};
 use crate::library::{Library, Load};
 use crate::player::Sender;
-use crate::prediction::Prediction;
+use crate::prediction::{OWN_STEPS, Prediction};
 use crate::replica::{FAILED, Note, Replica};
 use crate::screen::{Batch, Desk, Opening, Part};
 use crate::{GameError, News, Outcome, View, Wait, lock};
@@ -35,8 +35,6 @@ use crate::{GameError, News, Outcome, View, Wait, lock};
 const BATCH_PARTS: usize = 1024;
 /// The engine waits while so many lie on the desk. Each view keeps a few kilobytes of an older state.
 const DESK_PARTS: usize = 8192;
-/// The steps for the player's own moves on one final state: about a thousand in JavaScript.
-const OWN_GUESS_STEPS: u64 = 250_000_000;
 
 /// How a driver has its engine work.
 #[derive(Clone, Copy)]
@@ -307,11 +305,16 @@ impl Engine {
         if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {
             self.settle(link)?;
         }
-        if has_caught_up
-            && self.sender.is_none()
-            && self.replica().is_some()
-            && self.pending_rescue().is_none()
+        let is_current =
+            has_caught_up && self.replica().is_some() && self.pending_rescue().is_none();
+        if let Some(last) = self.feed.last.filter(|_| is_current)
+            && self
+                .present_view()
+                .is_some_and(|it| it.will_never_reach(last, |at| link.is_given_up(at)))
         {
+            return Err(OTHER_HISTORY);
+        }
+        if is_current && self.sender.is_none() {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
             self.feed.push(News::Ready);
@@ -401,7 +404,7 @@ impl Engine {
             let guess = self.guess.get_or_insert_with(|| Prediction::on(self.view.clone()));
             guess.base = self.view.clone();
             guess.add_others(rules, shown);
-            guess.add_own(rules, &self.desk.player, own.iter(), OWN_GUESS_STEPS);
+            guess.add_own(rules, &self.desk.player, own.iter(), OWN_STEPS);
         }
         self.guess.clone()
     }
