@@ -29,6 +29,8 @@ pub(crate) struct Window {
     head: Round,
     /// Rounds `head + 1 ..= head + WINDOW`.
     open: VecDeque<OpenRound>,
+    /// How many of those, from the first, may have been changed. The rest are as they were opened.
+    touched: usize,
     /// Rounds up to `head`, newest first.
     recent: VecDeque<Recent>,
     /// The late parcels of the rounds before those, newest first.
@@ -48,6 +50,7 @@ impl Window {
             me,
             head: ledger.head,
             open: VecDeque::new(),
+            touched: 0,
             recent: VecDeque::new(),
             reported: VecDeque::new(),
         };
@@ -80,7 +83,23 @@ impl Window {
     }
 
     pub fn rounds_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
-        self.open.iter_mut()
+        self.rounds_before_mut(self.last() + 1)
+    }
+
+    pub fn rounds_before_mut(&mut self, end: Round) -> impl Iterator<Item = &mut OpenRound> {
+        let count = end.since(self.head + 1).min(WINDOW) as usize;
+        self.touched = self.touched.max(count);
+        self.open.range_mut(..count)
+    }
+
+    /// The rounds up to the last in which anything may have happened. Most of the window is still to come, and
+    /// what looks at that in every tick only waits for cold memory.
+    pub fn touched(&self) -> impl DoubleEndedIterator<Item = &OpenRound> {
+        self.open.range(..self.touched)
+    }
+
+    pub fn touched_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
+        self.open.range_mut(..self.touched)
     }
 
     pub fn open(&self, round: Round) -> Option<&OpenRound> {
@@ -88,7 +107,9 @@ impl Window {
     }
 
     pub fn open_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
-        self.open.get_mut(distance(self.head + 1, round)?)
+        let at = distance(self.head + 1, round).filter(|&at| at < self.open.len())?;
+        self.touched = self.touched.max(at + 1);
+        self.open.get_mut(at)
     }
 
     pub fn recent(&self, round: Round) -> Option<&Recent> {
@@ -108,6 +129,7 @@ impl Window {
     /// events this peer had for the round that were left out, or void for that reason.
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
+        self.touched = self.touched.saturating_sub(1);
         done.pool.abandon(net);
         let left_out = |name: ParcelId| block.set.named(name).next().is_none();
         let pooled = done.pool.parcels().filter(|parcel| left_out(parcel.header.name));
@@ -165,7 +187,7 @@ impl Window {
     /// The last round in which this peer's seat has done anything, or else the head.
     pub fn last_voted(&self) -> Round {
         let voted = |open: &&OpenRound| open.seat.as_ref().is_some_and(|seat| seat.has_begun());
-        self.open.iter().rfind(voted).map_or(self.head, |open| open.round)
+        self.touched().rfind(voted).map_or(self.head, |open| open.round)
     }
 
     /// The open rounds of a round's batch, from `first` on.
@@ -174,18 +196,24 @@ impl Window {
         self.open.iter().skip(distance(self.head + 1, first).unwrap_or(usize::MAX)).take(rest)
     }
 
+    /// The first of those that has substance.
+    fn first_with_substance(&self, first: Round) -> Option<&OpenRound> {
+        let touched = (self.head + 1 + self.touched as u64).since(first) as usize;
+        self.batch_from(first).take(touched).find(|it| it.has_substance())
+    }
+
     /// Whether a round is in a lull: nothing has happened in its batch or, if its council
     /// [joins votes](OpenRound::joins_votes), in the rest of that.
     pub fn is_quiet(&self, round: Round) -> bool {
         let joins_votes = self.open(round).is_some_and(|it| it.joins_votes);
         let first = if joins_votes { round } else { *batch_of(round).start() };
-        first > self.head && !self.batch_from(first).any(OpenRound::has_substance)
+        first > self.head && self.first_with_substance(first).is_none()
     }
 
     /// The round with whose vote an empty one rides, if there is one yet.
     pub fn carrier(&self, round: Round) -> Option<&OpenRound> {
-        let rest = self.open(round).filter(|it| it.joins_votes).map(|_| self.batch_from(round));
-        rest?.find(|it| it.has_substance()).filter(|it| it.round > round)
+        self.open(round).filter(|it| it.joins_votes)?;
+        self.first_with_substance(round).filter(|it| it.round > round)
     }
 
     /// The last round of this seat's first vote: the next, or the one with whose events that has ridden. It goes by

@@ -217,7 +217,7 @@ impl FloodGuard {
     fn is_overfull(&mut self, window: &Window, ledger: &Ledger) -> bool {
         let capacity = ledger.limits.capacity_per_round;
         let ((counted, mut excess), mut most) = (self.excess, 0);
-        for open in window.rounds().filter(|open| open.round > counted) {
+        for open in window.touched().filter(|open| open.round > counted) {
             excess = (excess + open.pool.claimed_bytes()).saturating_sub(capacity * 11 / 10);
             most = excess.max(most);
             if open.round == self.excess.0.max(ledger.head) + 1 && open.pool.closing {

@@ -22,7 +22,7 @@ impl Spread {
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
         for open in
-            replica.split().2.rounds_mut().filter(|it| !it.gossiped && it.outcome().is_some())
+            replica.split().2.touched_mut().filter(|it| !it.gossiped && it.outcome().is_some())
         {
             open.gossiped = true;
             // The set of a proof of several rounds is that of the last.

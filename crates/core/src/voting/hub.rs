@@ -221,7 +221,7 @@ impl Voting {
         // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
         let mut is_held = false;
         let (mut empty_rounds, mut lulls) = (0, Vec::new());
-        for open in window.rounds_mut() {
+        for open in window.touched_mut() {
             let lull = DraftPart::of_empty_rounds(open.round, empty_rounds);
             empty_rounds = if open.admissions.is_empty() { empty_rounds + 1 } else { 0 };
             if !open.admissions.is_pending() {
@@ -275,7 +275,7 @@ impl Voting {
                 parts.into_iter().for_each(|part| open.draft.add(part));
             }
         }
-        for open in window.rounds_mut() {
+        for open in window.touched_mut() {
             open.draft.is_empty |= lulls.iter().any(|it| it.empty_rounds().contains(&open.round));
         }
     }
@@ -291,7 +291,7 @@ impl Voting {
         let (now, window) = (cx.net.now, replica.split().2);
         let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
         for open in
-            window.rounds_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
+            window.touched_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {
             if open.admissions.lacks_common(&open.pool) && !open.has_settled(now, 3 * age / 2) {
                 continue;
@@ -316,7 +316,7 @@ impl Voting {
         }
         if part.digest == ParcelSet::EMPTY {
             let (ledger, _, window) = replica.split();
-            for open in window.rounds_mut().filter(|it| part.empty_rounds().contains(&it.round)) {
+            for open in window.touched_mut().filter(|it| part.empty_rounds().contains(&it.round)) {
                 open.draft.is_empty |=
                     open.ended.is_some() && ledger.term(open.round).council.is_hub(from);
             }
