@@ -1,7 +1,8 @@
-//! Times a session: `load 100|100000|1000000 final|predicted|patch`. Each package has the same in its `bench`.
+//! Times a session: `load 100|100000|1000000|2600000 final|predicted|patch`. Each package has the same in its `bench`.
 //!
 //! One peer makes 2,000 moves a second for 10 s, in frames of 16 ms, on a map of so many plots. A tenth are
-//! refused. With `patch` the owner activates a module that changes no entry halfway through.
+//! refused. The largest map has 67 MiB, as one of 1,700,000 plots has in the other languages.
+//! With `patch` the owner activates a module that changes no entry halfway through.
 
 use std::error::Error;
 use std::time::{Duration, Instant};

@@ -105,8 +105,9 @@ fn an_archive_shows_any_state_through_a_patch_and_keeps_its_log_after_a_plain_st
         .json()
     };
     let early = state_at(600);
-    eventually("a snapshot is archived", || {
-        world.path("a/archive/00000000000000000500").exists().then_some(())
+    let archived = eventually("a snapshot is archived", || {
+        let name = |it: &fs::DirEntry| it.file_name().to_str()?.parse::<u64>().ok();
+        fs::read_dir(world.path("a/archive")).ok()?.flatten().find(|it| name(it).is_some())
     });
     let patched = fs::read_to_string(world.path("plots.js"))
         .unwrap()
@@ -129,14 +130,14 @@ fn an_archive_shows_any_state_through_a_patch_and_keeps_its_log_after_a_plain_st
     );
     assert_eq!(replay(&world, "--state tax")[0]["value"], 5);
     assert_eq!(replay(&world, "--after 1 --through 2").len(), 2);
-    fs::write(world.path("a/archive/00000000000000000500"), "damaged\n").unwrap();
+    fs::write(archived.path(), "damaged\n").unwrap();
     assert_eq!(replay(&world, "--state --through 600")[0], found);
 
     for (flags, advice) in [
         ("--after 9999", "has reached only"),
         ("--after 5 --through 4", "before it begins"),
         ("--after 5/1/00000000", "no such cursor"),
-        ("--through 4601/1/00000000", "yet to reach"),
+        (&format!("--through {}/1/00000000", peer.status()["position"]), "yet to reach"),
         ("--after yesterday", "give a position"),
         ("--state land/x", "has nothing at"),
         ("--topic north", "topics"),

@@ -1,0 +1,1 @@
+murmuration_rules::export!(test_games::land::Land<2_600_000>);
