@@ -70,7 +70,7 @@ mod tests {
                     8000-9000 r-xp 00000000 fe:00 8   /lib/libc.so.6\n\
                     a000-b000 r-xp 00000000 00:00 0   [vdso]\n";
         assert_eq!(read_only_parts(maps, 0x4000), [0x1000..0x2000, 0x3000..0x5000]);
-        assert_eq!(read_only_parts(maps, 0xc000), []);
+        assert!(read_only_parts(maps, 0xc000).is_empty());
     }
 
     /// The options are known only by their numbers, which another version of mimalloc could change.
