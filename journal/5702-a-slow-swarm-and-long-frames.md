@@ -34,4 +34,4 @@ The lower forks are copied for the screen anyway, and the upper ones are in the 
 
 The worst gap was C# drawing `predicted` at a million entries, with one frame of 26 to 40 ms in each run.
 A wrong guess was that the screen starts its own instance of QuickJS there. With one that the engine had started for it, the longest frames were 29 and 27 ms, against 33 and 39.
-The long frame is the update that brings the first outcomes, and no other. It has no garbage collection, and it was 11 ms with glibc told to keep its freed memory, so the screen's thread probably pays for trimming a heap. That is not cured.
+The long frame is the update that brings the first outcomes, and no other. It has no garbage collection, and it was 11 ms with glibc told to keep its freed memory, so the screen's thread probably waits while a heap is trimmed. That is not cured. With 67 MiB, C# had one such frame in two runs of three, of 52 and 46 ms, and no other language had one over 16 ms.
