@@ -23,6 +23,7 @@ That mends the measurement, and not the spreading: the founder takes 6 to 7 s to
 
 Six peers at 2,000 moves a second took 32% of a core each, and 14.5% with plain events. The rules' thread had 38% of a peer's samples, of which about two fifths were the module's own code. The thread that posts the news had 8%, and its largest part was freeing old states.
 The daemon kept a state for each move, although only a program with a screen looks at those. It now keeps one for each batch.
+A peer then took 28%, against 14.6% with plain events. That build also had mimalloc, and the two changes were not timed apart.
 
 ## A rule in Rust
 

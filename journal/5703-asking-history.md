@@ -31,4 +31,6 @@ If that is past the snapshot, the replay first reads ahead to there, and takes a
 `--archive` lifts the retention, fetches the module of each activation in the log, and copies a sealed snapshot after an event for every 64 of its bytes. The folder `archive` keeps it on, since one start without a flag must not drop years of history.
 A stored game can be replayed only from its module's first snapshot on, since native rules settled what came before.
 
+A replay of 40,000 moves in JavaScript, with 80,000 lines, took 2.6 s in one run of the dev profile on a busy machine.
+
 **Tests.** `crates/game/src/tests/chronicles.rs` resumes from random lines, places and snapshots through patches and rescues. `crates/cli/tests/daemon/replay.rs` kills the example's export at random, and its peer too.
