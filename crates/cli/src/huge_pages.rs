@@ -1,32 +1,11 @@
-//! Keeping a program's heap and code in huge pages.
+//! Keeping a program's code in huge pages.
 //!
 //! A peer wakes some 200 times a second with cold caches, and then waits for the page tables as well as for its
-//! memory. Huge pages save it about 9% of its processor time (journal 5500).
-
-use std::time::Duration;
-
-use libmimalloc_sys::{mi_option_set, mi_option_t};
-
-/// `mi_option_purge_delay` and `mi_option_minimal_purge_size` in `mimalloc.h`, which the bindings do not name.
-const PURGE_DELAY_MS: mi_option_t = 15;
-const LEAST_PURGE_KIB: mi_option_t = 44;
-const HUGE_PAGE_KIB: u16 = 2048;
-
-/// Has freed memory go back to the system only as whole huge pages, and only `after` so long, or else never. By
-/// default mimalloc breaks them up for that. Call it before any thread is started.
-#[expect(unsafe_code, reason = "mimalloc has no safe way to set an option")]
-pub fn return_freed_memory(after: Option<Duration>) {
-    let delay_ms = after.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
-    // SAFETY: these store two numbers, of which mimalloc takes any value at any time.
-    unsafe {
-        mi_option_set(PURGE_DELAY_MS, delay_ms);
-        mi_option_set(LEAST_PURGE_KIB, HUGE_PAGE_KIB.into());
-    }
-}
+//! code. This saved it about 4% of its processor time on one machine, and nothing on another (journal 5500).
 
 /// Asks Linux to keep this program's code and constants in huge pages, which all its processes then share. `build.rs`
 /// aligns them for that. The first process may have to copy them, so this is left to a thread.
-pub fn use_huge_pages_for_code() {
+pub(crate) fn use_huge_pages_for_code() {
     #[cfg(target_os = "linux")]
     drop(std::thread::Builder::new().spawn(|| {
         /// Linux has had this since 6.1. Not every C library names it.
@@ -71,24 +50,5 @@ mod tests {
                     a000-b000 r-xp 00000000 00:00 0   [vdso]\n";
         assert_eq!(read_only_parts(maps, 0x4000), [0x1000..0x2000, 0x3000..0x5000]);
         assert!(read_only_parts(maps, 0xc000).is_empty());
-    }
-
-    /// The options are known only by their numbers, which another version of mimalloc could change.
-    #[test]
-    #[expect(unsafe_code, reason = "mimalloc has no safe way to list its options")]
-    fn the_options_numbers_are_those_of_the_mimalloc_that_is_linked() {
-        unsafe extern "C" {
-            fn mi_options_print_out(out: libmimalloc_sys::mi_output_fun, to: *mut libc::c_void);
-        }
-        unsafe extern "C" fn collect(line: *const libc::c_char, to: *mut libc::c_void) {
-            // SAFETY: mimalloc passes a C string, and the pointer that it was given below.
-            unsafe { *to.cast::<String>() += &std::ffi::CStr::from_ptr(line).to_string_lossy() }
-        }
-        return_freed_memory(Some(Duration::from_millis(1234)));
-        let mut options = String::new();
-        // SAFETY: the string outlives the call.
-        unsafe { mi_options_print_out(Some(collect), (&raw mut options).cast()) };
-        assert!(options.contains("'purge_delay': 1234"), "{options}");
-        assert!(options.contains("'minimal_purge_size': 2048"), "{options}");
     }
 }

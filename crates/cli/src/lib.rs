@@ -17,7 +17,6 @@ mod arrivals;
 mod client;
 mod daemon;
 mod data_dir;
-mod huge_pages;
 mod messages;
 mod proof;
 mod server;
@@ -30,8 +29,6 @@ pub use archive::Archive;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::{Addresses, check_tokens};
-#[doc(hidden)]
-pub use huge_pages::{return_freed_memory, use_huge_pages_for_code};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
     LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,

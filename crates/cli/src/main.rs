@@ -4,11 +4,11 @@ mod commands;
 mod config_file;
 #[cfg(unix)]
 mod demo;
+mod huge_pages;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
@@ -18,11 +18,6 @@ use crate::commands::{
     Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status,
     tail, world,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-/// A hundred usual rounds, in which a peer's needs have risen and fallen many times.
-const KEEP_FREED_MEMORY: Duration = Duration::from_secs(10);
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
@@ -92,7 +87,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    murmuration_cli::return_freed_memory(Some(KEEP_FREED_MEMORY));
     let program = match parse() {
         Ok(program) => program,
         Err(error) => return fail(&error, false),
@@ -100,7 +94,7 @@ fn main() -> ExitCode {
     let json = program.json;
     let is_peer = matches!(program.command, Command::Run(_) | Command::Host(_) | Command::Join(_));
     if is_peer {
-        murmuration_cli::use_huge_pages_for_code();
+        huge_pages::use_huge_pages_for_code();
     }
     // This thread is the peer's. The disk and the API have their own.
     let runtime = murmuration::runtime().expect("a process can always make its first runtime");

@@ -61,11 +61,19 @@ fn main() -> ExitCode {
     })
 }
 
+/// Handing freed memory back breaks up huge pages, which makes a large simulation a tenth slower.
+#[expect(unsafe_code, reason = "mimalloc has no safe way to set an option")]
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: no other thread has been started.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
+}
+
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Sim(args) => {
-            // Handing memory back makes a large simulation a tenth slower.
-            murmuration_cli::return_freed_memory(None);
+            keep_freed_memory();
             args.run()
         }
         Command::Suite(args) => args.run(),
