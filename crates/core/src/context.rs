@@ -121,6 +121,7 @@ impl Ticks {
         self.next
     }
 
+    pub fn upkeep_due(&self, now: Time) -> bool { now >= self.next_upkeep }
     /// Has a tick come no later than this.
     pub fn by(&mut self, due: Time) {
         self.next = self.next.min(due);
