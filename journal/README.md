@@ -158,6 +158,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1641](1641-whole-program-optimisation.md) | Whole-program optimisation, measured within one swarm | Yes |
 | [1820](1820-our-own-curves.md) | Our own arithmetic for AVX-512, built and not used | Yes |
 | [1821](1821-many-small-cuts.md) | Small cuts to a peer's processor time, and what is left | Yes |
+| [5500](5500-cold-caches.md) | The roofline of a real peer, huge pages, and why tuning is nearly spent | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | **In part.** 4400 replaces its native hosts |
 | [4400](4400-one-engine-on-a-module.md) | One engine, on a module | Yes |
 | [4401](4401-allowances.md) | Allowances of steps | Yes |
