@@ -1490,7 +1490,17 @@ components:
         stands_through:
           type: [integer, "null"]
           description: If a recovery has given up the end of its log, the last position that stands.
-        retained_after: { type: integer, description: The log holds what follows this position. }
+        retained_after: { type: integer, description: The log holds all that follows this position. }
+        unfetched:
+          type: [object, "null"]
+          description: The next events that it has skipped and has yet to fetch.
+          required: [after, through]
+          properties: { after: { type: integer }, through: { type: integer } }
+        snapshot_progress:
+          type: [object, "null"]
+          description: How much it has of a snapshot that it is fetching.
+          required: [bytes, total_bytes]
+          properties: { bytes: { type: integer }, total_bytes: { type: integer } }
         retained_bytes: { type: integer }
         round: { type: integer, description: The last one delivered. }
         rounds_behind: { type: integer, description: How far its links have delivered beyond that. }

@@ -824,5 +824,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5600](5600-leaping-to-a-snapshot.md) A peer leaps to the newest snapshot, and fetches its history afterwards
+- [5601](5601-fetching-what-changed.md) A snapshot is rebuilt from an older one, and nothing drops a download
+- [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive

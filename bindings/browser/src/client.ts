@@ -3,6 +3,7 @@
 import { dial, type Pipe, type Transports } from "./dial.js";
 import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
 import { Outbox } from "./outbox.js";
+import { keepSnapshot, loadSnapshot } from "./snapshot.js";
 import { claim, type KeyOptions, random, Shelf } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";
 import { UsedKeys } from "./retries.js";
@@ -90,12 +91,16 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   /** Joins with a link, a URL that contains one, or a ticket. It resolves once the client is up to date. */
   static async join(link: string, options: ClientOptions = {}): Promise<Client> {
     const shelf = new Shelf(options);
-    const [wasm, key] = await Promise.all([instantiate(), shelf.key(options.key)]);
+    const keepsSnapshot = !options.storage && !options.topics && (options.start ?? "snapshot") === "snapshot";
+    const [wasm, key, older] = await Promise.all([instantiate(), shelf.key(options.key), keepsSnapshot && loadSnapshot()]);
     const client = new Client(wasm, shelf, key, link, options);
     try {
+      if (older instanceof Uint8Array) wasm("build_on", older);
       client.#isOnlyTab = await claim(client.#outboxName, new Promise((resolve) => (client.#unlock = resolve)));
       client.#openOutbox = await client.#outbox.load();
       await client.#catchUp();
+      const loaded = keepsSnapshot && wasm("last_snapshot");
+      if (loaded && loaded.ok) void keepSnapshot(loaded.bytes(loaded.ok));
       return client;
     } catch (error) {
       client.close();

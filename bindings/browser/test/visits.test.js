@@ -1,12 +1,13 @@
 // What a page keeps between visits, and how it gets back in.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { cpSync } from "node:fs";
 import { after, before, describe, it } from "node:test";
 
 import { chatHost, play } from "./chat.js";
-import { daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
+import { ask, daemon, daemonIn, endAll, newFolder, openBrowser, until } from "./harness.js";
 
 const stop = ({ child }, signal) => (child.kill(signal), once(child, "exit"));
 
@@ -39,6 +40,35 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     const start = await page.evaluate(() => gap);
     assert.deepEqual(await read({ start }), ["lost"]);
     assert.deepEqual(await read({ start: 0, allowGaps: true }), ["gap", "event"]);
+  });
+
+  it("a page fetches only what its last visit's snapshot lacks", async () => {
+    const [host, page, state] = [await daemon("host"), await chromium.tab(), randomBytes(4_000_000)];
+    const visit = async () => {
+      state.writeUInt32LE(Date.now() % 2 ** 32, 1_000_000);
+      const { place, position } = await ask(host, "events", { method: "POST", body: "an event" });
+      await ask(host, `snapshots/${place}`, { method: "PUT", body: state });
+      const fetched = () =>
+        page.evaluate(async (link) => {
+          let bytes = 0;
+          const Plain = WebSocket;
+          globalThis.WebSocket = class extends Plain {
+            constructor(...words) {
+              super(...words);
+              this.addEventListener("message", ({ data }) => (bytes += data.byteLength));
+            }
+          };
+          const client = await m.Client.join(link, { transports: "websocket" });
+          globalThis.WebSocket = Plain;
+          for await (const item of client) return client.close(), { position: item.type === "snapshot" && item.position, bytes };
+        }, host.printed.link);
+      let [last, most] = [undefined, 0];
+      await until(async () => ((last = await fetched()), (most = Math.max(most, last.bytes)), last.position === position));
+      return most;
+    };
+    assert.ok((await visit()) > 4_000_000);
+    await chromium.load(page);
+    assert.ok((await visit()) < 1_000_000);
   });
 
   it("a game goes back when its host does, and plays on", async () => {

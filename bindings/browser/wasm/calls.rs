@@ -37,6 +37,10 @@ enum Call {
     Publish(Option<String>, Option<String>, Option<Round>),
     Status,
     Headway,
+    /// The bytes are a snapshot of an earlier visit.
+    BuildOn,
+    /// The one for the next visit, if there is any.
+    LastSnapshot,
     /// This link, with the gateways that the client knows.
     WithGateways(String),
     Link,
@@ -196,6 +200,8 @@ impl Joined {
                 return Ok(link.to_string().into());
             }
             Call::Headway => return Ok(client.headway().into()),
+            Call::BuildOn => client.build_on(data.to_vec().into()),
+            Call::LastSnapshot => return Ok(json!(client.last_snapshot().map(|it| blobs.add(it)))),
             Call::Player => return Ok(json!(self.game()?.player())),
             Call::TakeRecords => {
                 let (records, has_changed) = self.game()?.take_records();

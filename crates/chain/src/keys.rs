@@ -25,7 +25,7 @@ const ROOM: usize = 8192;
 const ROOM_PER_MEMBER: usize = 4;
 
 /// A delivered event that had a key.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyedEvent {
     pub key: u64,
     /// The start of the payload's hash.

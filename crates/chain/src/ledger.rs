@@ -60,7 +60,7 @@ const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
 /// How many of those that a recovery dismisses are remembered. One that hears of it tells the rest.
 const MAX_DISMISSED: usize = 32;
 /// How many checkpoints a ledger can name: at least an hour's, at the reference workload.
-pub(super) const MAX_CHECKPOINTS: usize = 1024;
+pub const MAX_CHECKPOINTS: usize = 1024;
 /// A member may say hello once in this many rounds. No rate limit or suspension stops it otherwise.
 const HELLO_ROUNDS: u64 = WINDOW / 2;
 /// What sponsoring a false vote key, or carrying a forged event, adds to a publisher's usage. By default that voids its parcels for
@@ -68,7 +68,7 @@ const HELLO_ROUNDS: u64 = WINDOW / 2;
 const FALSE_KEY_BYTES: usize = 1 << 30;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
 /// about 160 bytes of a checkpoint, so they add at most a third to the log.
-pub(crate) const CHECKPOINT_ROUNDS: u64 = 4096;
+pub const CHECKPOINT_ROUNDS: u64 = 4096;
 const CHECKPOINT_BYTES_PER_MEMBER: u64 = 512;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 

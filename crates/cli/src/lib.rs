@@ -35,7 +35,7 @@ pub use huge_pages::{return_freed_memory, use_huge_pages_for_code};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
     LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,
-    RollReport, ShortfallReport, SnapshotReport, Turn, state_path,
+    RollReport, ShortfallReport, SnapshotProgress, SnapshotReport, Turn, Unfetched, state_path,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
 #[doc(hidden)]

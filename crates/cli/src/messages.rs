@@ -139,6 +139,12 @@ pub struct Report {
     pub snapshots: Vec<SnapshotReport>,
     /// The newest snapshot whose hash the world has sealed.
     pub sealed_snapshot: Option<SnapshotReport>,
+    /// How far a snapshot that it is fetching has got.
+    #[serde(default)]
+    pub snapshot_progress: Option<SnapshotProgress>,
+    /// The next events that it has skipped and has yet to fetch.
+    #[serde(default)]
+    pub unfetched: Option<Unfetched>,
     /// Set while the game's state differs from the world's.
     pub desync: Option<DesyncReport>,
     /// The game that it runs, if the world has a module of rules.
@@ -150,6 +156,24 @@ pub struct Report {
     pub uptime_s: u64,
     /// The program's version.
     pub version: String,
+}
+
+/// A snapshot that is being fetched.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// How much of it the peer has.
+    pub bytes: u64,
+    /// Its size.
+    pub total_bytes: u64,
+}
+
+/// Some history that a peer has skipped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unfetched {
+    /// The last position before it.
+    pub after: u64,
+    /// Its last position.
+    pub through: u64,
 }
 
 /// The game that a daemon runs.

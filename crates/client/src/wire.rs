@@ -12,6 +12,7 @@ use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::sum::Sum;
 use murmuration_chain::topics::{SignedHead, Slice, Topics};
 use murmuration_chain::types::codec::{pack, unpack};
+use murmuration_chain::types::delta::{Part, Patch};
 use murmuration_chain::types::{
     Certificate, Hash, HistoryId, Identity, Malformed, Offer, PeerId, Round, Signature,
 };
@@ -158,6 +159,30 @@ pub enum Object {
     Tip(Round),
     /// A part of the blob with this hash, such as a module of rules.
     Blob(Hash, u16),
+    /// The [sketch](murmuration_chain::types::delta) of a snapshot's pieces from this index on. From ledger version 3.
+    Sketch(Offer, u16),
+    /// Some chunks of a snapshot. From ledger version 3.
+    Patch(Offer, Patch),
+}
+
+impl Object {
+    pub(crate) fn of_snapshot(offer: Offer, part: Part) -> Self {
+        match part {
+            Part::Plain(part) => Self::Snapshot(offer, part),
+            Part::Sketch(first) => Self::Sketch(offer, first),
+            Part::Patch(patch) => Self::Patch(offer, patch),
+        }
+    }
+
+    /// The reverse.
+    pub(crate) fn in_snapshot(self) -> Option<(Offer, Part)> {
+        match self {
+            Self::Snapshot(offer, part) => Some((offer, Part::Plain(part))),
+            Self::Sketch(offer, first) => Some((offer, Part::Sketch(first))),
+            Self::Patch(offer, patch) => Some((offer, Part::Patch(patch))),
+            _ => None,
+        }
+    }
 }
 
 /// Why a gateway will not serve a client.

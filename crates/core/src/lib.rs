@@ -186,7 +186,6 @@ pub use store::rewind::rewind;
 pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
-pub use types::pieces;
 pub use types::{
     AccountProof, Amendment, BlobOffer, Branch, Cause, Certificate, CheckpointId, Contact,
     CouncilSettings, CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap,
@@ -196,3 +195,4 @@ pub use types::{
     Revocation, Roll, Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket,
     Time, Timestamp, Topic, Validity, VoteSecret, World,
 };
+pub use types::{delta, pieces};

@@ -1,5 +1,7 @@
 //! The game's snapshots: a member's reports of their hashes, noticing a desync, and fetching a sealed one.
 
+use bytes::Bytes;
+
 use crate::chain::block::Block;
 use crate::chain::change::Change;
 use crate::chain::ledger::Ledger;
@@ -12,7 +14,7 @@ use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::catchup::Catchup;
 use crate::sync::comparison::{Comparison, Game, is_seated, unseated_rounds};
-use crate::sync::snapshot::{Partial, Search};
+use crate::sync::snapshot::{Partials, Search};
 use crate::types::{Desync, Manifest, Offer, PeerId, Position, Round, Time};
 use crate::wire::Message;
 
@@ -27,7 +29,7 @@ pub(crate) struct Snapshots {
     /// Those that the driver holds.
     held: Vec<Offer>,
     search: Option<Search>,
-    partial: Partial,
+    partials: Partials,
     /// The position that the game last asked for a snapshot from.
     wanted: Option<Position>,
     /// The peer was started as one that runs no game, and none has asked for a snapshot since.
@@ -181,8 +183,8 @@ impl Snapshots {
     }
 
     /// Begins to look for a sealed snapshot at or after this position, in place of any other.
-    pub fn fetch(&mut self, net: &mut Net, at_least: Position) {
-        self.search = Some(Search::new(at_least, net.rng.u64(..)));
+    pub fn fetch(&mut self, net: &mut Net, at_least: Position, older: Option<Bytes>) {
+        self.search = Some(Search::new(at_least, older, net.rng.u64(..)));
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
@@ -191,10 +193,12 @@ impl Snapshots {
         }
     }
 
-    /// How many bytes of the snapshot that it is fetching have come, and how many there are.
-    pub fn progress(&self) -> Option<(usize, usize)> {
-        let partial = self.partial.as_ref()?;
-        Some((partial.pieces.pieces().map(<[u8]>::len).sum(), partial.id.bytes as usize))
+    pub fn is_fetching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    pub fn partials(&self) -> &Partials {
+        &self.partials
     }
 
     pub fn advance_search(
@@ -204,13 +208,14 @@ impl Snapshots {
         catchup: &Catchup,
         is_running: bool,
     ) {
-        let Self { search: Some(search), partial, .. } = self else { return };
+        let Self { search: Some(search), partials, .. } = self else { return };
         // History comes first while it keeps coming: a snapshot is of no use to a peer that is behind.
         let is_behind = replica.is_none() || catchup.is_busy();
         let answer = match replica {
             _ if !is_running => Some(None),
             _ if is_behind && !cx.is_stalled() => None,
-            Some(replica) => search.advance(&mut cx.net, (replica.ledger(), cx.me), partial),
+            _ if catchup.is_about_to_leap(cx.net.now) => None,
+            Some(replica) => search.advance(&mut cx.net, (replica.ledger(), cx.me), partials),
             None => Some(None),
         };
         self.search.take_if(|_| answer.is_some());

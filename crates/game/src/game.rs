@@ -20,9 +20,14 @@ use crate::{inherit, millis};
 const PREFIX: &[u8] = b"murmuration rules 1\n";
 /// A busy world takes its snapshots at multiples of this position.
 pub const SNAPSHOT_STEP: u64 = 500;
-/// A slow world takes one after this long, for each MiB of state. A guess: it bounds the wait of a peer
-/// that needs the next snapshot.
+/// The log between two snapshots takes as much as the state, up to the first of these, or else this part of it. A game
+/// replays 2 MiB of small moves in about a second, and writes at most 16 times as much as its log (journal 5600).
+const SNAPSHOT_LOG: (u64, u64) = (2 << 20, 16);
+/// A slow world takes one after this long, for each MiB of that.
 const SNAPSHOT_MS_PER_MIB: u64 = 60_000;
+/// A game that has to catch up from this far before the world's newest snapshot loads that, unless it has a cursor.
+/// A daemon may go back nearly as far on purpose.
+pub(crate) const FAR_BEHIND: u64 = 50_000;
 /// About what the log takes for an event besides its payload.
 const EVENT_BYTES: u64 = 64;
 /// The activation of all a game's topics must fit in what a peer may publish at once.
@@ -304,10 +309,11 @@ impl Game {
         Ok(Progress::Applied { is_snapshot_due })
     }
 
-    /// A snapshot is due once the log has grown by as much as the last one took. So snapshots cost each move
-    /// the same, however large the state is.
+    /// A snapshot is due once the log has grown in proportion to the last one. So snapshots cost each move
+    /// about the same, however large the state is.
     fn is_snapshot_due(&self) -> bool {
         let LastSnapshot { time_ms, bytes, log_bytes_since } = self.last_snapshot;
+        let bytes = bytes.min(SNAPSHOT_LOG.0).max(bytes / SNAPSHOT_LOG.1);
         (self.clock.position.0.is_multiple_of(SNAPSHOT_STEP) && log_bytes_since >= bytes)
             || self.clock.time_ms.saturating_sub(time_ms)
                 >= SNAPSHOT_MS_PER_MIB * (bytes >> 20).max(1)

@@ -82,7 +82,8 @@ pub struct Options {
     pub counter_file: Option<PathBuf>,
     /// How much log to keep. What a restart needs is kept even beyond this, and what follows
     /// the newest snapshot up to twice this. All that lies between two checkpoints is dropped at
-    /// once, so the log can be larger by that much.
+    /// once, so the log can be larger by that much. A peer with more than the default is an archive: it
+    /// fetches all history that others retain, and its readers wait for that.
     pub retention_bytes: u64,
     /// How long a call to publish may stay open before it ends as unknown.
     pub publish_timeout: Duration,
@@ -96,6 +97,8 @@ pub(crate) fn anchored(path: &Path) -> Result<PathBuf, crate::FileError> {
 }
 
 impl Options {
+    pub(crate) const RETENTION_BYTES: u64 = 1 << 30;
+
     /// The defaults, which keep 1 GiB of log and give a call 10 seconds.
     pub fn new(world: WorldFile, data_dir: impl Into<PathBuf>) -> Self {
         Self {
@@ -123,7 +126,7 @@ impl Options {
             upload_limit: None,
             trust_folder: false,
             counter_file: None,
-            retention_bytes: 1 << 30,
+            retention_bytes: Self::RETENTION_BYTES,
             publish_timeout: Duration::from_secs(10),
         }
     }

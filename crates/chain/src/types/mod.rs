@@ -8,6 +8,7 @@ mod cause;
 pub mod codec;
 mod contact;
 mod date;
+pub mod delta;
 mod event;
 mod identity;
 mod key;

@@ -11,7 +11,8 @@ use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_ro
 use bytes::Bytes;
 
 use crate::types::codec::Hash;
-use crate::types::snapshot::PIECE_BYTES;
+use crate::types::delta::{Delta, Part};
+use crate::types::snapshot::{MAX_SNAPSHOT_BYTES, Offer, PIECE_BYTES};
 
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = 16 << 20;
@@ -32,17 +33,52 @@ pub struct Pieces {
     kind: Kind,
     /// Each part's hash, and the part once it has come.
     parts: Vec<(Hash, Option<Bytes>)>,
+    delta: Option<Box<Delta>>,
 }
 
 impl Pieces {
     /// For a whole whose outline has this hash. The limit bounds what a false name can make a receiver hold.
     pub fn outlined(hash: Hash, most_pieces: usize) -> Self {
-        Self { kind: Kind::Outlined { most_pieces }, parts: vec![(hash, None)] }
+        Self { kind: Kind::Outlined { most_pieces }, parts: vec![(hash, None)], delta: None }
+    }
+
+    /// For a snapshot. What it shares with the bytes that the receiver `has` is [not fetched](super::delta).
+    pub fn of_snapshot(offer: Offer, has: Vec<Bytes>) -> Self {
+        let delta = Delta::new(MAX_SNAPSHOT_BYTES.min(offer.bytes as usize), has).map(Box::new);
+        Self { delta, ..Self::outlined(offer.hash, MAX_SNAPSHOT_BYTES / PIECE_BYTES) }
     }
 
     /// For the blob with this hash.
     pub fn of_blob(hash: Hash) -> Self {
-        Self { kind: Kind::Blob, parts: vec![(hash, None)] }
+        Self { kind: Kind::Blob, parts: vec![(hash, None)], delta: None }
+    }
+
+    /// Does a few milliseconds of the work that must come before it asks for pieces. Returns whether there is more.
+    pub fn prepare(&mut self) -> bool {
+        self.delta.as_mut().is_some_and(|it| it.prepare())
+    }
+
+    /// What to ask for, in order.
+    pub fn wants(&self) -> impl Iterator<Item = Part> {
+        let delta = self.delta.as_deref().filter(|_| self.part(0).is_some());
+        let plain = self.missing().filter(move |part| delta.is_none_or(|it| !it.covers(part - 1)));
+        delta.into_iter().flat_map(Delta::wants).chain(plain.map(Part::Plain))
+    }
+
+    /// Takes the answer for one of those. Returns false if that shows its sender to be a liar.
+    pub fn take_part(&mut self, part: Part, bytes: Bytes) -> bool {
+        let made = match (part, &mut self.delta) {
+            (Part::Plain(part), _) => return self.take(part, bytes),
+            (_, Some(delta)) => delta.take(part, &bytes),
+            (_, None) => None,
+        };
+        made.map(|it| it.into_iter().for_each(|(index, piece)| _ = self.take(index + 1, piece)))
+            .is_some()
+    }
+
+    /// The pieces that have come.
+    pub fn into_pieces(self) -> Vec<Bytes> {
+        self.parts.into_iter().skip(1).filter_map(|it| it.1).collect()
     }
 
     /// Keeps a part if it fits, and returns whether it does.

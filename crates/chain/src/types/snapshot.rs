@@ -1,7 +1,5 @@
 //! A game's own state at a position, and the hashes by which peers compare and check it.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -101,13 +99,5 @@ impl Offer {
     #[doc(hidden)]
     pub fn name(&self) -> [u8; 8] {
         prefix(&self.hash)
-    }
-
-    /// Where a piece lies, if there is such a piece.
-    #[doc(hidden)]
-    pub fn piece(&self, index: u16) -> Option<Range<usize>> {
-        let start = usize::from(index).checked_mul(PIECE_BYTES)?;
-        Some(start..(self.bytes as usize).min(start.saturating_add(PIECE_BYTES)))
-            .filter(|range| !range.is_empty())
     }
 }

@@ -126,13 +126,19 @@ impl Monitor {
     pub async fn run(&self, node: &Node) -> Infallible {
         let mut ticks = interval(SAMPLE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut logged = None;
+        let (mut logged, mut fetched) = (None, None);
         loop {
             ticks.tick().await;
             let status = node.status();
-            // Catching up is logged every time, as progress.
+            // Catching up is logged every time, as progress, and so is a snapshot's download.
+            let progress = node.snapshot_progress();
+            let has_grown =
+                std::mem::replace(&mut fetched, progress) != progress && progress.is_some();
             let state = (status.phase, (status.phase == Phase::Joining).then_some(status.cause));
-            if logged.replace(state) != Some(state) || status.phase == Phase::CatchingUp {
+            if logged.replace(state) != Some(state)
+                || status.phase == Phase::CatchingUp
+                || has_grown
+            {
                 log_state(&status);
             }
             self.sample(node, &status);

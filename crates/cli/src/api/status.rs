@@ -87,6 +87,13 @@ impl Api {
             gaps: self.monitor.gaps(),
             snapshots: self.node.snapshots().into_iter().map(Into::into).collect(),
             sealed_snapshot: status.sealed_snapshot.map(Into::into),
+            snapshot_progress: self.node.snapshot_progress().map(|(come, all)| {
+                crate::SnapshotProgress { bytes: come as u64, total_bytes: all as u64 }
+            }),
+            unfetched: stats
+                .log
+                .missing
+                .map(|(after, through)| crate::Unfetched { after: after.0, through: through.0 }),
             desync: status.desync.map(Into::into),
             game: self.game.report().map(|it| it.0),
             totals: totals.collect(),

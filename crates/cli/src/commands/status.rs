@@ -82,7 +82,10 @@ impl Args {
                 Some(report) if report.state == Phase::Live => return Ok(()),
                 Some(report) => {
                     ensure!(report.state != Phase::Diverged, "diverged: {}", report.reason);
-                    if report.state == Phase::CatchingUp {
+                    if let Some(snapshot) = report.snapshot_progress {
+                        bar.set_length(snapshot.total_bytes);
+                        bar.set_position(snapshot.bytes);
+                    } else if report.state == Phase::CatchingUp {
                         let done =
                             report.round.saturating_sub(*first_round.get_or_insert(report.round));
                         bar.set_length((done + report.rounds_behind).max(1));
@@ -156,6 +159,15 @@ fn describe(report: &Report) -> String {
             format!("{}, the last: {}", it.failures, it.last_failure.as_ref()?.escape_debug()),
         ))
     });
-    let lines = lines.into_iter().chain(game).chain(failure).chain(desync).chain(equivocators);
+    let unfetched = report.unfetched.map(|it| {
+        ("history", format!("positions {} to {} are yet to be fetched", it.after + 1, it.through))
+    });
+    let lines = lines
+        .into_iter()
+        .chain(unfetched)
+        .chain(game)
+        .chain(failure)
+        .chain(desync)
+        .chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }

@@ -372,12 +372,26 @@ impl Connections {
         }
         requests.iter().for_each(|(id, request)| self.send(*id, request));
         let Some(id) = self.serving else { return };
-        self.fetch(id, needs.objects);
+        self.share_out(id, needs.objects);
         if let Some(follow) = needs.follow
             && self.get(id).is_some_and(|it| it.follows.replace(needs.course) != Some(needs.course))
         {
             self.send(id, &follow);
         }
+    }
+
+    /// Asks the `server` for some objects, and the standby for those parts of its snapshot that come last. The server
+    /// takes those over once it has nothing else to send.
+    fn share_out(&mut self, server: ConnectionId, objects: Vec<Object>) {
+        let Some(standby) = self.standby().filter(|it| !it.is_silent) else {
+            return self.fetch(server, objects);
+        };
+        let (id, holds) = (standby.id, standby.standing.snapshot);
+        let is_shared = |it: &Object| it.in_snapshot().is_some_and(|it| Some(it.0) == holds);
+        let (taken, open): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|it| is_shared(it) && standby.asked.contains(it));
+        self.fetch(server, if open.is_empty() { taken } else { open.clone() });
+        self.fetch(id, open.into_iter().skip(MAX_FETCHES).filter(is_shared));
     }
 
     /// Asks a gateway for those objects that it has not been asked for yet, as far as it has room.

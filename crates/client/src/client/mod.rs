@@ -108,7 +108,7 @@ impl Client {
         let mut cursor = Cursor::new(link.world.round_ms, topics.clone());
         cursor.resume_after(start.place());
         let trust = Trust::new(&link, shared.scheme);
-        let hands = Hands { now, trust, cursor, inbox: Inbox::default(), outbox };
+        let hands = Hands { now, trust, cursor, inbox: Inbox::default(), outbox, older: None };
         let reader = reader::new(topics.clone(), start, &shared);
         let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
         Self {
@@ -154,6 +154,21 @@ impl Client {
         (self.open_start, self.gap) = (None, start.gap());
         self.read_from(start);
         self.wake(now);
+    }
+
+    /// Gives a client of the whole stream an older snapshot. Of the next one, it then fetches only what differs.
+    pub fn build_on(&mut self, older: Bytes) {
+        self.hands.older = Some(older);
+    }
+
+    /// The last snapshot that it has fetched or been given. Save it, for the next run to [build on](Self::build_on).
+    pub fn last_snapshot(&self) -> Option<&Bytes> {
+        self.hands.older.as_ref()
+    }
+
+    /// The position of the snapshot that its gateway offers. Only a [start](Start::Snapshot) there checks that.
+    pub fn offered_snapshot(&self) -> Option<Position> {
+        self.connections.server()?.standing.snapshot.map(|it| it.position)
     }
 
     /// Has it end with [`Ended::GivenUp`] if the world gives up rounds whose time it has handed out, even if they
@@ -510,13 +525,14 @@ impl Client {
             }
             &mut Reply::Object(object, ref bytes) => {
                 connection.asked.retain(|&it| it != object);
-                let is_part = matches!(object, Object::Checkpoint(..) | Object::Snapshot(..));
+                let is_part =
+                    matches!(object, Object::Checkpoint(..)) || object.in_snapshot().is_some();
                 let is_progress = if self.hands.trust.needs() == Some(object) {
                     self.hands.trust.take(bytes.as_deref()).map(|()| true)?
                 } else {
                     self.reader.take(&mut self.hands, id, reply)?
                 };
-                if is_progress && is_server {
+                if is_progress && (is_server || object.in_snapshot().is_some()) {
                     match self.gains.0.insert(object) {
                         true => self.connections.note_progress(),
                         false => self.connections.note_repeat(),

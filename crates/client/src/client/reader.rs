@@ -1,5 +1,6 @@
 //! What the two ways of reading a world have in common: the whole stream, and some topics.
 
+use bytes::Bytes;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::topics::Topics;
@@ -23,6 +24,8 @@ pub(super) struct Hands {
     pub cursor: Cursor,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    /// The last snapshot that it has had, which the next download builds on.
+    pub older: Option<Bytes>,
 }
 
 pub(super) fn new(topics: Option<Topics>, start: Start, shared: &Shared) -> Box<dyn Reader> {

@@ -3,6 +3,7 @@
 use murmuration_chain::histories::Lineage;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
+use murmuration_chain::types::pieces::Pieces;
 use murmuration_chain::types::{CheckpointId, LedgerVersion, Offer, Position, Round};
 
 use super::connections::Needs;
@@ -10,13 +11,12 @@ use super::cursor::{Cursor, checksums_of};
 use super::directory::Fault;
 use super::download::{Download, Fetched};
 use super::follower::Follower;
-use super::inbox::Inbox;
 use super::reader::{Hands, Reader, Trouble};
 use super::trust::Trust;
 use super::{Ended, Reading, Start};
 use crate::stream::Moment;
 use crate::stream::bookmark::checksum_of_block;
-use crate::wire::{Object, Reply, Request, Standing};
+use crate::wire::{MAX_FETCHES, Object, Reply, Request, Standing};
 use crate::{Bookmark, ConnectionId, Delivery, Presence};
 
 /// Fewer empty rounds than this are replayed about as fast as a checkpoint is fetched.
@@ -37,7 +37,6 @@ enum Stage {
 /// A snapshot that a gateway has named. Items are held back until it has come, and the ledger has sealed it.
 struct Awaited {
     offer: Offer,
-    download: Download,
     is_sealed: bool,
     /// The place of the checkpoint before the items.
     first: Bookmark,
@@ -52,6 +51,9 @@ pub(super) struct Whole {
     /// The serving gateway lacks the follower's next round.
     is_stranded: bool,
     awaited: Option<Awaited>,
+    /// What has come of a sealed snapshot. It outlasts a fresh start.
+    download: Option<(Offer, Pieces)>,
+    is_preparing: bool,
     course: u64,
 }
 
@@ -66,8 +68,18 @@ fn stands(ledger: &Ledger, trust: &Trust) -> bool {
 
 impl Whole {
     pub fn new(start: Start, shared: Shared) -> Self {
-        let (follower, is_stranded, awaited, course) = Default::default();
-        Self { start, stage: Stage::Choosing, shared, follower, is_stranded, awaited, course }
+        let (follower, is_stranded, awaited, download, is_preparing, course) = Default::default();
+        Self {
+            start,
+            stage: Stage::Choosing,
+            shared,
+            follower,
+            is_stranded,
+            awaited,
+            download,
+            is_preparing,
+            course,
+        }
     }
 
     fn following(&self) -> Option<&Follower> {
@@ -152,18 +164,25 @@ impl Whole {
     }
 
     /// Returns false while a snapshot is still awaited.
-    fn hand_out_snapshot(
-        &mut self,
-        ledger: &Ledger,
-        cursor: &mut Cursor,
-        inbox: &mut Inbox,
-    ) -> bool {
+    fn hand_out_snapshot(&mut self, ledger: &Ledger, hands: &mut Hands) -> bool {
+        let Hands { cursor, inbox, older, .. } = hands;
         let Some(awaited) = &mut self.awaited else { return true };
         awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
         // The parts may have come before a fresh start, which has yet to pass the snapshot's position.
-        let Some(bytes) = awaited.is_sealed.then(|| awaited.download.whole()).flatten() else {
+        if !awaited.is_sealed {
             return false;
-        };
+        }
+        let outdated = self.download.take_if(|it| it.0 != awaited.offer);
+        let (_, pieces) = self.download.get_or_insert_with(|| {
+            let mut has = outdated.map(|it| it.1.into_pieces()).unwrap_or_default();
+            has.extend(older.clone());
+            // The gateways of an earlier version may send no sketches.
+            has.retain(|_| ledger.version() >= LedgerVersion::V3);
+            (awaited.offer, Pieces::of_snapshot(awaited.offer, has))
+        });
+        self.is_preparing = pieces.prepare();
+        let Some(bytes) = pieces.whole() else { return false };
+        (self.download, self.is_preparing, *older) = (None, false, Some(bytes.clone()));
         let count = cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
         let before = Vec::from_iter(cursor.items.drain(..count));
         let place = before.last().map_or(awaited.first, |it| it.place);
@@ -193,7 +212,8 @@ impl Reader for Whole {
     }
 
     fn restart(&mut self, start: Start) {
-        *self = Self { course: self.course, ..Self::new(start, self.shared.clone()) };
+        let download = self.download.take().filter(|_| matches!(start, Start::Snapshot(_)));
+        *self = Self { course: self.course, download, ..Self::new(start, self.shared.clone()) };
     }
 
     fn needs(&self) -> Needs {
@@ -202,10 +222,11 @@ impl Reader for Whole {
             objects.extend(
                 download.missing().take(PARTS_AT_ONCE).map(|it| Object::Checkpoint(id.round, it)),
             );
-        } else if let Some(Awaited { offer, download, is_sealed: true, .. }) = &self.awaited {
-            objects.extend(
-                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Snapshot(*offer, it)),
-            );
+        } else if let Some((offer, pieces)) = &self.download
+            && self.awaited.as_ref().is_some_and(|it| it.is_sealed && it.offer == *offer)
+        {
+            let parts = pieces.wants().take(2 * MAX_FETCHES);
+            objects.extend(parts.map(|it| Object::of_snapshot(*offer, it)));
         }
         let follower = self.following();
         Needs {
@@ -215,7 +236,8 @@ impl Reader for Whole {
             course: self.course,
             head: self.ledger().map(|it| it.head).unwrap_or_default(),
             is_waiting: follower.is_none() || self.awaited.is_some(),
-            has_work: follower.is_some_and(Follower::has_work),
+            has_work: follower
+                .is_some_and(|it| it.has_work() || (self.is_preparing && self.awaited.is_some())),
             is_full: follower.is_some_and(Follower::is_full),
         }
     }
@@ -240,7 +262,7 @@ impl Reader for Whole {
             return Ok(());
         }
         let is_stranded = std::mem::take(&mut self.is_stranded);
-        let earlier = self.awaited.take();
+        self.awaited = None;
         if !self.has_place() {
             self.restart(self.start);
         }
@@ -248,10 +270,8 @@ impl Reader for Whole {
             (Start::After(_), _) => cursor.place.position,
             (Start::Recent, _) => Position(u64::MAX),
             (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
-                let earlier = earlier.filter(|it| it.offer == offer).map(|it| it.download);
-                let download = earlier.unwrap_or_else(|| Download::new(offer.hash));
                 let (is_sealed, first, held_bytes) = Default::default();
-                self.awaited = Some(Awaited { offer, download, is_sealed, first, held_bytes });
+                self.awaited = Some(Awaited { offer, is_sealed, first, held_bytes });
                 offer.position
             }
             (Start::Snapshot(Position(0)), _) => Position(0),
@@ -277,7 +297,7 @@ impl Reader for Whole {
         from: ConnectionId,
         reply: Reply,
     ) -> Result<bool, Trouble> {
-        match (reply, &mut self.stage, &mut self.awaited) {
+        match (reply, &mut self.stage, &mut self.download) {
             (Reply::Round(round), Stage::Following, _) => {
                 self.follower.as_mut().map(|it| it.take(from, round)).transpose()?;
                 Ok(false)
@@ -301,14 +321,17 @@ impl Reader for Whole {
                 }
                 Ok(true)
             }
-            (Reply::Object(Object::Snapshot(offer, part), bytes), _, Some(it))
-                if it.offer == offer =>
+            (Reply::Object(object, bytes), _, Some((own, pieces)))
+                if let Some((_, part)) = object.in_snapshot().filter(|it| it.0 == *own) =>
             {
+                if pieces.wants().all(|it| it != part) {
+                    return Ok(false);
+                }
                 let Some(bytes) = bytes else {
                     self.stage = Stage::Choosing;
                     return Err(Fault::Lacks.into());
                 };
-                Ok(it.download.take(part, bytes)?)
+                pieces.take_part(part, bytes).then_some(true).ok_or(Fault::Lied.into())
             }
             _ => Ok(false),
         }
@@ -326,7 +349,7 @@ impl Reader for Whole {
         let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
         let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
         hands.outbox.on_rounds(ledger.position, (ledger.head, ledger.position));
-        if self.hand_out_snapshot(&ledger, &mut hands.cursor, &mut hands.inbox) {
+        if self.hand_out_snapshot(&ledger, hands) {
             hands.cursor.reach_ledger(&ledger)?;
             hands.cursor.hand_out(&mut hands.inbox);
         }

@@ -7,6 +7,7 @@ use murmuration_chain::block::Block;
 use murmuration_chain::client_event::ClientEvent;
 use murmuration_chain::gate::Gate;
 use murmuration_chain::ledger::Ledger;
+use murmuration_chain::types::delta::Part;
 use murmuration_chain::types::{Hash, Offer, Round};
 use serde::Serialize;
 
@@ -35,8 +36,8 @@ pub enum Want {
     Checkpoint(Round),
     /// The bytes of the page of handovers from this round's trustees.
     Handovers(Round),
-    /// The bytes of a snapshot's outline, for 0, or else of the piece before this number.
-    Snapshot(Offer, u16),
+    /// A snapshot's outline, or else the [answer](Part::answer) for a part of it.
+    Snapshot(Offer, Part),
     /// A part of the blob with this hash, as its [index](murmuration_chain::types::pieces::BlobIndex) gives it.
     Blob(Hash, u16),
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use murmuration_chain::block::Block;
 use murmuration_chain::topics::Index;
 use murmuration_chain::types::codec::{pack, put_sized};
+use murmuration_chain::types::delta::Part;
 use murmuration_chain::types::snapshot::{PIECE_BYTES, outline};
 use murmuration_chain::types::{Round, Time};
 
@@ -35,7 +36,11 @@ impl Name {
             Self::Object(Object::Checkpoint(round, _) | Object::Tip(round)) => {
                 Want::Checkpoint(round)
             }
-            Self::Object(Object::Snapshot(offer, part)) => Want::Snapshot(offer, part),
+            Self::Object(Object::Snapshot(offer, part)) => Want::Snapshot(offer, Part::Plain(part)),
+            Self::Object(Object::Sketch(offer, first)) => {
+                Want::Snapshot(offer, Part::Sketch(first))
+            }
+            Self::Object(Object::Patch(offer, patch)) => Want::Snapshot(offer, Part::Patch(patch)),
             Self::Object(Object::Blob(hash, part)) => Want::Blob(hash, part),
         }
     }
@@ -141,7 +146,9 @@ impl Store {
             (Found::Bytes(_) | Found::Nothing, _) => {}
         }
         for (object, part) in objects {
-            bytes += part.len();
+            // A sketch or a patch is small beside what is read for it.
+            let read = object.in_snapshot().and_then(|(offer, it)| it.range(offer.bytes as usize));
+            bytes += part.len().max(read.unwrap_or_default().len() / 8);
             let entry = Entry::Object(frame(&Reply::Object(object, Some(part))));
             self.insert(now, Name::Object(object), entry);
         }

@@ -33,6 +33,35 @@ fn a_snapshot_that_comes_slowly_is_handed_out_at_its_own_position() {
 }
 
 #[test]
+fn a_client_fetches_from_both_its_gateways_and_only_what_its_older_snapshot_lacks() {
+    let mut town = Town::of(2);
+    town.chatter(2.1, 10);
+    let mut old = vec![0; 6_000_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut old);
+    let mut bytes = old.clone();
+    (1..300).for_each(|it| bytes.insert(it * 19_997, 7));
+    let snapshot = Snapshot { position: Position(20), bytes: bytes.into() };
+    for house in &mut town.houses {
+        house.peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+        house.snapshot = Some(snapshot.clone());
+    }
+    town.run(10.0);
+    for has_older in [false, true] {
+        town.close_tabs();
+        let sent = |town: &Town| [0, 1].map(|it| town.houses[it].gateway.stats().bytes_sent);
+        let before = sent(&town);
+        town.join(town.config(Start::Snapshot(Position(0))));
+        if has_older {
+            town.players[0].client.build_on(old.clone().into());
+        }
+        town.run_until(|it| it.players[0].snapshot.is_some());
+        assert!(town.players[0].snapshot.as_ref().unwrap().1 == snapshot.bytes);
+        let [a, b] = [0, 1].map(|it| sent(&town)[it] - before[it]);
+        assert!(if has_older { a + b < 800_000 } else { a.min(b) > 1_000_000 }, "{a} and {b}");
+    }
+}
+
+#[test]
 fn a_client_gets_past_a_burst_that_takes_its_line_longer_than_its_patience() {
     for events in [20, 50] {
         let mut town = Town::of(2);

@@ -147,8 +147,11 @@ impl House {
                 index.part(part, &module[index.range(part)?]).map(Found::Bytes)
             }),
             Want::Snapshot(offer, part) => self.snapshot.as_ref().and_then(|it| match part {
-                0 => Some(Found::Bytes(Manifest::of(it)?.outline)),
-                _ => Some(Found::Bytes(it.bytes.get(offer.piece(part - 1)?)?.to_vec().into())),
+                delta::Part::Plain(0) => Some(Found::Bytes(Manifest::of(it)?.outline)),
+                _ => {
+                    let read = it.bytes.get(part.range(offer.bytes as usize)?)?;
+                    Some(Found::Bytes(part.answer(read.to_vec().into())))
+                }
             }),
         };
         found.unwrap_or(Found::Nothing)

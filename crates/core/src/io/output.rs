@@ -1,6 +1,5 @@
 //! What a peer asks of its driver.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +7,7 @@ use bytes::Bytes;
 use crate::chain::block::Block;
 use crate::chain::topics::SignedHead;
 use crate::store::record::Record;
+use crate::types::delta::Part;
 use crate::types::pieces::BlobName;
 use crate::types::{Contact, Gap, Hash, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
 
@@ -38,8 +38,9 @@ pub enum Output {
     Refused(Ticket, Refused),
     /// The peer can no longer find out whether the broadcast with this ticket is delivered.
     Unknown(Ticket),
-    /// Read these bytes of an offered snapshot, then call `handle_snapshot_read` with this ticket.
-    ReadSnapshot(Ticket, Offer, Range<usize>),
+    /// Read the [range](Part::range) of this part of an offered snapshot, then call `handle_snapshot_read` with this
+    /// ticket and the [answer](Part::answer). That can take milliseconds.
+    ReadSnapshot(Ticket, Offer, Box<Part>),
     /// The answer to `fetch_snapshot`: a sealed one, if there is any and a peer within reach holds it.
     Snapshot(Option<Snapshot>),
     /// Read this part of a blob, as its [index](crate::pieces::BlobIndex) gives it, then call `handle_blob_read` with this ticket.

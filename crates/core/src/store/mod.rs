@@ -4,5 +4,6 @@ mod abridged;
 pub(crate) mod holes;
 pub(crate) mod idempotency;
 pub(crate) mod record;
+mod repeated_keys;
 pub(crate) mod rewind;
 pub(crate) mod sequences;

@@ -28,9 +28,9 @@ pub(crate) fn around(key: u64) -> std::ops::RangeInclusive<u64> {
 }
 
 /// Events of one timestamp whose keys and positions both count up by one, as those of a parcel do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Span {
-    first: KeyedEvent,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub first: KeyedEvent,
     /// The fingerprints of the payloads after the first.
     later: Vec<[u8; 4]>,
 }
@@ -71,7 +71,7 @@ struct Forgotten {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SavedSequences {
     /// Oldest first, so by position. No two have a key in common.
-    spans: VecDeque<Span>,
+    pub(super) spans: VecDeque<Span>,
     /// By the first hash of each range. No two overlap.
     forgotten: BTreeMap<u64, Forgotten>,
 }

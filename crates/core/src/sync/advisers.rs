@@ -30,6 +30,8 @@ const OBJECTION_LIFE: Duration = Duration::from_secs(10);
 pub(super) struct Advisers {
     /// The round after the peer's head, if it has a history.
     next: Option<Round>,
+    /// The first round that a leap may end at, if the advice is for one.
+    leap: Option<Round>,
     /// The checkpoint that its player gave, if that is of use.
     given: Option<CheckpointId>,
     /// Most of those that had answered at some time lacked that.
@@ -74,6 +76,16 @@ impl Advisers {
         Self { next: head.map(|it| it + 1), given, ..Self::default() }
     }
 
+    /// Those for a leap to this round or later. That loses no event, so they need not lack any.
+    pub fn for_leap(least: Round) -> Self {
+        Self { leap: Some(least), ..Self::default() }
+    }
+
+    /// All that they have advised, proved or not.
+    pub fn advice(&self) -> impl Iterator<Item = CheckpointId> {
+        self.all.iter().flat_map(|it| &it.named).filter(|it| it.1).map(|it| it.0)
+    }
+
     /// The player's checkpoint, if most of them lack it and none says that it has it. In a large world there is
     /// always another stranger to try. One that has only just answered changes nothing until it says that it has it.
     pub fn lacked(&self) -> Option<CheckpointId> {
@@ -103,7 +115,8 @@ impl Advisers {
             if let Some(known) = self.all.iter_mut().find(|it| it.contact.id == contact.id) {
                 (known.contact, known.head) = (contact, head);
             } else if rule.roots.names(contact.id) || (is_known && unnamed < MAX_UNNAMED) {
-                let (least, lacks_next) = (self.next.unwrap_or_default(), self.next.is_none());
+                let (least, lacks_next) =
+                    (self.next.or(self.leap).unwrap_or_default(), self.next.is_none());
                 self.all.push(Adviser {
                     contact,
                     head,
@@ -238,15 +251,16 @@ impl Advisers {
             }
         }
         let turns_to_founding =
-            self.next.is_none() && rule.origin.is_some() && waited > BEFORE_FOUNDING;
+            self.next.or(self.leap).is_none() && rule.origin.is_some() && waited > BEFORE_FOUNDING;
         let unproved = if turns_to_founding { Round(0) } else { Round(u64::MAX) };
+        let ask = if self.leap.is_some() { Message::AskLeap } else { Message::AskCheckpoint };
         let mut questions = Vec::new();
         for it in &self.all {
             let most =
                 descent(it).and_then(|it| it.checkpoints().last()).map_or(unproved, |it| it.round);
             let check = candidate.filter(|&id| !it.has_named(id));
             let all = [
-                (it.least <= most).then_some(Message::AskCheckpoint(it.least, most)),
+                (it.least <= most).then_some(ask(it.least, most)),
                 check.map(|id| Message::AskCheckpoint(id.round, id.round)),
                 self.next
                     .filter(|_| !it.lacks_next)

@@ -11,6 +11,7 @@ use crate::net::Net;
 use crate::sync::fetch::Fetcher;
 use crate::types::CheckpointId;
 use crate::types::codec::{pack, unpack};
+use crate::types::delta::Part;
 use crate::types::pieces::Pieces;
 use crate::types::snapshot::{PIECE_BYTES, outline};
 use crate::wire::Object;
@@ -32,6 +33,12 @@ pub(crate) trait Outlined {
 
     /// What to ask a server for. Part 0 is the outline, and the pieces follow.
     fn part(&self, part: u16) -> Object;
+
+    /// The same for any part that its pieces want.
+    fn object(&self, part: Part) -> Object {
+        let Part::Plain(part) = part else { unreachable!("only a snapshot is rebuilt") };
+        self.part(part)
+    }
 }
 
 impl Outlined for CheckpointId {
@@ -67,7 +74,11 @@ impl<Id: Outlined> Assembly<Id> {
 
     /// The same, for only the first `width` parts that are lacking.
     fn order_up_to(&self, net: &mut Net, fetcher: &mut Fetcher, width: usize) -> bool {
-        for object in self.pieces.missing().take(width).map(|part| self.id.part(part)) {
+        for part in self.pieces.wants().take(width) {
+            let object = self.id.object(part);
+            if let (Part::Patch(patch), Object::Patch(_, tag)) = (part, object) {
+                fetcher.patches.insert(tag, patch);
+            }
             if !fetcher.objects().any(|other| other == object) && !fetcher.order(net, object) {
                 return fetcher.can_supply(object);
             }
@@ -111,7 +122,12 @@ impl Transfer {
     pub fn take_in(&mut self, net: &mut Net, assembly: &mut Assembly<impl Outlined>) -> bool {
         let mut has_any = false;
         while let Some((server, object, bytes)) = self.fetcher.collect(net) {
-            if !assembly.take(object.part(), bytes) {
+            let part = match object {
+                Object::Sketch(_, first) => Part::Sketch(first),
+                Object::Patch(_, tag) => Part::Patch(self.fetcher.patches[&tag]),
+                _ => Part::Plain(object.part()),
+            };
+            if !assembly.pieces.take_part(part, bytes) {
                 net.counters.dropped_forged += 1;
                 self.fetcher.suspect(server);
                 continue;

@@ -8,11 +8,13 @@
 //! - [`rule`] says what it believes. For a skip, [`witnesses`] asks for the word that [`trust`] counts, and
 //!   [`advisers`] chooses among the checkpoints that [`descents`] proves. [`vetting`] applies it to a replay.
 //!   [`audit`] has lasting contacts that were silent check the result later. [`fellows`] keeps newcomers from waiting for each other.
+//! - A peer that is far behind leaps to a recent checkpoint, and [`backfill`] then fetches what lies between.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed. [`comparison`] acts where it seals none.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
 mod advisers;
 mod audit;
+pub(crate) mod backfill;
 pub(crate) mod blobs;
 pub(crate) mod bootstrap;
 pub(crate) mod catchup;

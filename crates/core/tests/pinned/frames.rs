@@ -132,6 +132,18 @@ fn of_blobs() -> Vec<Message> {
     vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32])]
 }
 
+fn of_leaps() -> Vec<Message> {
+    // From the second piece, the first chunk of one piece.
+    let patch = postcard::from_bytes(&[1, 1, 1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+    vec![
+        Message::AskLeap(ROUND, ROUND + 64),
+        Message::FetchPast(Object::Sets(ROUND, 4), 0, 3),
+        Message::FetchPatch([8; 8], Box::new(patch), 0, 3),
+        Message::Missing(Object::Sketch([8; 8], 16)),
+        Message::Missing(Object::Patch([8; 8], [9; 8])),
+    ]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -164,7 +176,8 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
 #[test]
 fn each_frame_has_the_bytes_that_are_listed_for_it() {
     let messages =
-        [of_the_vote(), of_catching_up(), of_the_roster(), of_topics(), of_blobs()].concat();
+        [of_the_vote(), of_catching_up(), of_the_roster(), of_topics(), of_blobs(), of_leaps()]
+            .concat();
     let mut listing = String::new();
     for frame in packed_by_hand().into_iter().chain(messages.into_iter().map(Frame::Message)) {
         let mut bytes = Vec::new();

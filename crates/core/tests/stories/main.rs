@@ -40,6 +40,7 @@ mod hubs;
 mod keys;
 mod known_issues;
 mod late;
+mod leaps;
 mod leaving;
 mod liars;
 mod lulls;

@@ -1,13 +1,13 @@
 //! Snapshots, among honest peers and liars.
 
-use murmuration_core::wire::Change;
+use murmuration_core::wire::{Change, Frame, Message, Object};
 use murmuration_core::{
     Desync, Gap, MAX_PAYLOAD_BYTES, Manifest, Phase, Position, Record, Snapshot,
 };
 
 use crate::village::Village;
 
-fn snapshot(position: u64, seed: &str, bytes: usize) -> Snapshot {
+pub fn snapshot(position: u64, seed: &str, bytes: usize) -> Snapshot {
     let mut state = vec![0; bytes];
     blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut state);
     Snapshot { position: Position(position), bytes: state.into() }
@@ -23,13 +23,13 @@ impl Village {
     }
 
     /// These peers' games take a snapshot, and there is time to seal its hash.
-    fn hand_over(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
+    pub fn hand_over(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
         self.reach(snapshot.position);
         self.offer(peers, snapshot);
         self.run(15.0);
     }
 
-    fn offer(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
+    pub fn offer(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
         let manifest = Manifest::of(snapshot).unwrap();
         for index in peers {
             self.houses[index].snapshot = snapshot.bytes.clone();
@@ -55,7 +55,7 @@ impl Village {
     }
 
     /// Publishes `count` of the largest events. A checkpoint comes after each 64 or so.
-    fn fill(&mut self, count: usize) {
+    pub fn fill(&mut self, count: usize) {
         for turn in 0..count {
             self.publish(turn % 3, vec![0; MAX_PAYLOAD_BYTES]).unwrap();
             self.run(0.05);
@@ -214,6 +214,58 @@ fn reports_stop_once_a_hash_leads() {
     let reports =
         |index| village.with(index, |peer, now| peer.status(now).counters.snapshot_reports);
     assert_eq!((4..12).map(reports).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_peer_with_an_older_snapshot_fetches_little_more_than_what_differs_and_liars_cost_only_time() {
+    for liars in [0, 2] {
+        let (mut village, old) = (Village::of(5), snapshot(1, "true", 8_000_000).bytes);
+        let mut bytes = old.to_vec();
+        (1..400).for_each(|it| bytes.insert(it * 19_997, 7));
+        let state = Snapshot { position: Position(1), bytes: bytes.into() };
+        village.hand_over(1..5, &state);
+        let sent = std::rc::Rc::new([(); 5].map(|()| std::cell::Cell::new(0)));
+        let tally = sent.clone();
+        village.forger = Some(Box::new(move |from, _, frame| {
+            let Frame::Message(Message::Chunk(chunk)) = frame else { return };
+            // One sends sketches of 1 KiB chunks that nobody has, and the other patches of zeros.
+            let lie = match (chunk.object, from) {
+                (Object::Sketch(..), 1) if liars > 0 => [0, 4, 1, 1, 1, 1, 1, 1].repeat(1024),
+                (Object::Patch(..), 2) if liars > 0 => vec![0; 1000],
+                _ => return tally[from].set(tally[from].get() + chunk.bytes.len()),
+            };
+            chunk.version = *blake3::hash(&lie).as_bytes().first_chunk().unwrap();
+            chunk.count = lie.len().div_ceil(1100) as u32;
+            chunk.index %= chunk.count;
+            chunk.bytes = lie.chunks(1100).nth(chunk.index as usize).unwrap().to_vec().into();
+        }));
+        village.with(0, |peer, now| peer.fetch_sealed_snapshot(now, Position(0), Some(old)));
+        assert!(village.await_snapshot(0) == Some(state));
+        let sent = Vec::from_iter(sent.iter().map(|it| it.get()));
+        assert_eq!(sent.iter().sum::<usize>() < 1_000_000, liars == 0, "{sent:?}");
+        assert!(sent.iter().filter(|&&it| it > 10_000).count() > 1, "{sent:?}");
+    }
+}
+
+#[test]
+fn a_download_outlasts_a_search_for_a_later_snapshot_and_has_the_log_keep_what_follows_it() {
+    let mut village = Village::of(5);
+    let (first, later) = (snapshot(1, "first", 12_000_000), snapshot(2, "later", 12_000_000));
+    village.hand_over(1..5, &first);
+    village.ask_for_snapshot(0, Position(0));
+    let received = |village: &mut Village| village.with(0, |peer, _| peer.snapshot_progress());
+    (0..600).find(|_| (village.run(0.1), received(&mut village)).1 > Some((9_000_000, 0))).unwrap();
+    assert_eq!(village.fetch(0, 2), None);
+    let before = received(&mut village);
+    village.hand_over(1..5, &later);
+    village.ask_for_snapshot(0, Position(2));
+    village.run(0.1);
+    assert_eq!(received(&mut village), before);
+    assert_eq!(village.with(0, |peer, _| peer.awaited_snapshot()), Some(Position(1)));
+    village.offer(1..5, &first);
+    assert!(village.fetch(0, 0) == Some(first));
+    village.run(61.0);
+    assert_eq!(village.with(0, |peer, _| peer.awaited_snapshot()), None);
 }
 
 #[test]

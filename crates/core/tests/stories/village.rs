@@ -501,8 +501,9 @@ impl Village {
                     house.expired.as_mut().expect("no call waits out its deadline").push(ticket)
                 }
                 Output::Unknown(ticket) => _ = house.answers.insert(ticket, None),
-                Output::ReadSnapshot(ticket, _, range) => {
-                    let bytes = house.snapshot.slice(range);
+                Output::ReadSnapshot(ticket, offer, part) => {
+                    let range = part.range(offer.bytes as usize).unwrap();
+                    let bytes = part.answer(house.snapshot.slice(range));
                     house.peer.as_mut().expect("it runs").handle_snapshot_read(now, ticket, bytes);
                 }
                 Output::Snapshot(found) => house.fetched.push(found),

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Offer, Phase, Position, Post, Ticket, Time};
+use murmuration_chain::types::{Gap, Offer, Phase, Position, Post, Ticket, Time};
 use murmuration_client::{self as client, Bookmark, Client, Ended, Item, Output, Reading};
 use murmuration_module::ModuleId;
 
 use self::audit::Audit;
 use crate::engine::{Dispute, Input, Link, Rival, Start};
-use crate::game::{Game, offer_of};
+use crate::game::{FAR_BEHIND, Game, offer_of};
 use crate::replica::Stage;
 use crate::{GameError, Wait};
 
@@ -27,6 +27,9 @@ const SNAPSHOTS_KEPT: usize = 16;
 pub(crate) struct Memory {
     /// Unless it has been given an origin, the next item shows that the world has no snapshot.
     has_origin: bool,
+    /// The position of the game, if that may skip to a snapshot when it is far behind.
+    may_skip_after: Option<Position>,
+    needs_all_news: bool,
     queue: VecDeque<Input>,
     /// The last snapshot that it was given, or has found to be the world's.
     agreed: Option<(Bookmark, Bytes)>,
@@ -53,8 +56,8 @@ pub(crate) struct Visitor<'a> {
 }
 
 impl Memory {
-    pub fn new(has_one_topic: bool) -> Self {
-        Self { audit: has_one_topic.then(Audit::default), ..Self::default() }
+    pub fn new(has_one_topic: bool, needs_all_news: bool) -> Self {
+        Self { audit: has_one_topic.then(Audit::default), needs_all_news, ..Self::default() }
     }
 
     /// Takes each of the client's outputs.
@@ -75,6 +78,16 @@ impl Memory {
 }
 
 impl Visitor<'_> {
+    /// A lost gap, if its client is catching up and the gateway's snapshot is far ahead.
+    fn shortcut(&mut self) -> Option<Item> {
+        let after = self.memory.may_skip_after?;
+        (self.client.offered_snapshot()?.since(after) > FAR_BEHIND).then_some(())?;
+        let client::Status { phase, place, time, .. } = self.client.status();
+        // That is only the gateway's word, so any later snapshot must do.
+        let delivery = client::Delivery::Gap(Gap::Lost { after, through: after + 1 });
+        (phase == Phase::CatchingUp).then_some(Item { delivery, place, time })
+    }
+
     /// Compares the game with the newest sealed snapshot that it has passed.
     fn compare(&mut self, game: &Game) -> Option<Dispute> {
         let memory = &mut *self.memory;
@@ -102,7 +115,7 @@ impl Link for Visitor<'_> {
     fn restart(&mut self, start: Start) {
         let memory = &mut *self.memory;
         memory.queue.clear();
-        memory.has_origin = true;
+        (memory.has_origin, memory.may_skip_after) = (true, None);
         let start = match start {
             Start::After(place) => client::Start::After(place),
             Start::Before(position) | Start::Agreed(position) => {
@@ -112,7 +125,8 @@ impl Link for Visitor<'_> {
                 client::Start::After(place.unwrap_or_default())
             }
             Start::Newest | Start::AtLeast(_) => {
-                (memory.has_origin, memory.agreed, memory.dispute) = (false, None, None);
+                memory.agreed.take().into_iter().for_each(|it| self.client.build_on(it.1));
+                (memory.has_origin, memory.dispute) = (false, None);
                 client::Start::Snapshot(if let Start::AtLeast(position) = start {
                     position
                 } else {
@@ -124,6 +138,10 @@ impl Link for Visitor<'_> {
     }
 
     fn read(&mut self) -> Result<Option<Input>, GameError> {
+        if let Some(gap) = self.shortcut() {
+            self.memory.may_skip_after = None;
+            return Ok(Some(Input::Item(gap)));
+        }
         let memory = &mut *self.memory;
         match memory.ended.take() {
             Some(Ended::GivenUp(_)) => return Ok(Some(Input::GivenUp)),
@@ -184,6 +202,8 @@ impl Link for Visitor<'_> {
 
     fn note(&mut self, game: &Game, item: Option<&Item>, snapshot: Option<u64>) {
         let memory = &mut *self.memory;
+        let may_skip = memory.audit.is_none() && !memory.needs_all_news;
+        memory.may_skip_after = may_skip.then_some(game.clock.position);
         match (&mut memory.audit, item) {
             (Some(audit), _) => audit.note(game, item),
             (None, None) => (memory.own, memory.compared) = (VecDeque::new(), game.clock.position),

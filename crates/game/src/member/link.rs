@@ -10,10 +10,10 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use murmuration::{
-    Bookmark, Bytes, Cause, Coded, EventId, GivenUp, Node, Pending, Phase, Position, Post,
+    Bookmark, Bytes, Cause, Coded, EventId, Gap, GivenUp, Node, Pending, Phase, Position, Post,
     Publication, PublishError, Receipt, Snapshot, Stopped, Subscription, Topic,
 };
-use murmuration_client::Item;
+use murmuration_client::{Delivery, Item};
 use murmuration_module::ModuleId;
 
 use super::saver::{Due, Saver, keep, keep_sealed};
@@ -22,10 +22,10 @@ use super::tentative::Guesses;
 use super::{Shared, TICK, repair};
 use crate::engine::{Dispute, Input, Link, Rival, Start};
 use crate::envelope::{Body, Turn, wrap};
-use crate::game::{Game, offer_of};
+use crate::game::{FAR_BEHIND, Game, offer_of};
 use crate::prediction::Shown;
 use crate::replica::{Note, Replica, Stage};
-use crate::{GameError, News, Wait, lock};
+use crate::{GameError, News, Opening, Wait, lock};
 
 /// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
 pub(super) const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -49,6 +49,10 @@ pub(super) struct Member {
     repairs: bool,
     /// Whether the folder has had a session. Its news must then go on from there, and not from the world's snapshot.
     has_played: bool,
+    /// It was opened after a cursor, so it replays every event that can be had.
+    needs_all_news: bool,
+    /// When to look how far behind it has opened, until it has done so with its peer live.
+    shortcut_at: Option<Instant>,
     source: Source,
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up. Or else why it waits.
@@ -123,8 +127,8 @@ async fn search_further_back(node: Node) -> Result<Option<Snapshot>, Stopped> {
 }
 
 impl Member {
-    pub fn new(shared: Arc<Shared>, has_played: bool, is_daemon: bool) -> Self {
-        let node = shared.node();
+    pub fn new(shared: Arc<Shared>, has_played: bool, opening: &Opening) -> Self {
+        let (node, is_daemon) = (shared.node(), opening.is_daemon);
         let origin = match is_daemon && has_played {
             true => search_further_back(node.clone()).boxed(),
             false => search(node.clone(), Start::Newest, has_played).boxed(),
@@ -134,6 +138,8 @@ impl Member {
             started: Instant::now(),
             repairs: !is_daemon,
             has_played,
+            needs_all_news: opening.after.is_some(),
+            shortcut_at: opening.after.is_none().then(Instant::now),
             source: Source::Searching(origin),
             states: states_of(&node),
             goal: Ok(Position(u64::MAX)),
@@ -170,6 +176,9 @@ impl Member {
         let mut stream = self.node.subscribe(place);
         // The engine goes to a snapshot by itself.
         stream.allow_gaps();
+        if !self.needs_all_news {
+            stream.prefer_snapshots();
+        }
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
         self.source = Source::Stream(stream.into());
@@ -177,6 +186,18 @@ impl Member {
             .iter_mut()
             .filter(|it| it.0 < u64::MAX)
             .for_each(|it| *it = self.node.place().position);
+    }
+
+    /// A lost gap up to the world's newest snapshot, if the game has opened far behind that.
+    fn shortcut(&mut self) -> Option<Item> {
+        let Source::Stream(stream) = &self.source else { return None };
+        let is_live = self.goal.as_ref().is_ok_and(|it| it.0 < u64::MAX);
+        self.shortcut_at.filter(|it| is_live || *it <= Instant::now())?;
+        self.shortcut_at = (!is_live).then(|| Instant::now() + TICK);
+        let (after, through) = (stream.position(), self.node.status().sealed_snapshot?.position);
+        let delivery = Delivery::Gap(Gap::Lost { after, through });
+        let item = Item { delivery, time: stream.time(), place: stream.bookmark() };
+        (through.since(after) > FAR_BEHIND).then_some(item)
     }
 
     /// Takes the peer's word that what was read does not stand, or that it has stopped.
@@ -265,6 +286,7 @@ impl Link for Member {
     }
 
     fn restart(&mut self, start: Start) {
+        self.shortcut_at.take_if(|_| !matches!(start, Start::AtLeast(_)));
         let pause = match (&self.source, start) {
             (Source::Repairing(_), _) => return,
             (_, Start::After(place)) => return self.subscribe(place),
@@ -280,6 +302,9 @@ impl Link for Member {
     }
 
     fn read(&mut self) -> Result<Option<Input>, GameError> {
+        if let Some(gap) = self.shortcut() {
+            return Ok(Some(Input::Item(gap)));
+        }
         let waker = self.waker.clone();
         let cx = &mut Context::from_waker(&waker);
         let polled = match &mut self.source {

@@ -100,7 +100,7 @@ impl Shared {
         orders: &mpsc::Receiver<Order>,
     ) -> Result<(), GameError> {
         self.lie_dormant()?;
-        let mut link = Member::new(self.clone(), self.open_outbox()?, opening.is_daemon);
+        let mut link = Member::new(self.clone(), self.open_outbox()?, opening);
         let manner =
             Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);
@@ -135,6 +135,7 @@ async fn until_module(node: &Node) -> Result<(), Stopped> {
     loop {
         let mut stream = node.subscribe(after);
         stream.allow_gaps();
+        stream.prefer_snapshots();
         let through = loop {
             match stream.next().await {
                 Ok(Delivery::Event(it))

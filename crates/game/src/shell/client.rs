@@ -54,7 +54,12 @@ impl ClientSession {
         let has_one_topic = opening.topic.is_some();
         let manner = Manner { load, has_one_topic, is_stepwise: false, predicts: false };
         let engine = Engine::new(screen.desk.clone(), &opening, manner);
-        Ok(Self { engine, screen, memory: Memory::new(has_one_topic), drawn: None })
+        Ok(Self {
+            engine,
+            screen,
+            memory: Memory::new(has_one_topic, opening.after.is_some()),
+            drawn: None,
+        })
     }
 
     /// The player's account, and how many moves are in its outbox.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use murmuration_client::gateway::{BLOCKS_READ, Found, Member, Want};
 use murmuration_client::wire::Standing;
+use murmuration_core::delta::Part;
 use murmuration_core::params::{GIVEN_SHARE, PACKET_OVERHEAD_BYTES};
 use murmuration_core::{Peer, Read, Record};
 
@@ -68,12 +69,13 @@ pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
 /// Keeps the newest sealed snapshot at hand, even if the member runs no game.
 pub(super) async fn stock_snapshots(state: Arc<State>) {
     loop {
-        let (newest, began) =
-            (lock(&state.peer).sealed_snapshots().last().copied(), Instant::now());
-        if let Some(offer) = newest
-            && state.snapshot_store.servable().iter().all(|it| it.offer() != offer)
-        {
-            _ = fetch_sealed(&state, offer.position, &|| true).await;
+        let (sealed, began) = (lock(&state.peer).sealed_snapshots().to_vec(), Instant::now());
+        let held = state.snapshot_store.servable();
+        let at_hand = sealed.iter().rfind(|offer| held.iter().any(|it| it.offer() == **offer));
+        if at_hand != sealed.last() {
+            // Any later one will do, so a download that the game has begun goes on.
+            let at_least = at_hand.map(|it| it.position + 1).unwrap_or_default();
+            _ = fetch_sealed(&state, at_least, &|| true).await;
         }
         tokio::time::sleep(SNAPSHOT_LOOK + began.elapsed() * REST_PER_DOWNLOAD).await;
     }
@@ -95,14 +97,13 @@ pub(super) async fn find(state: Arc<State>, want: Want) -> Option<Found> {
             let read = tokio::task::spawn_blocking(move || state.module_store.serve(hash, part));
             read.await.ok()?.map(Found::Bytes)
         }
-        Want::Snapshot(offer, 0) => {
+        Want::Snapshot(offer, Part::Plain(0)) => {
             let mut held = state.snapshot_store.servable().into_iter();
             held.find(|it| it.offer() == offer).map(|it| Found::Bytes(it.outline))
         }
         Want::Snapshot(offer, part) => {
-            let range = offer.piece(part - 1)?;
             let read =
-                tokio::task::spawn_blocking(move || state.snapshot_store.serve(offer, range));
+                tokio::task::spawn_blocking(move || state.snapshot_store.answer(offer, part));
             read.await.ok().filter(|it| !it.is_empty()).map(Found::Bytes)
         }
     }

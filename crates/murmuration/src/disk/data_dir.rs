@@ -17,7 +17,7 @@ use crate::disk::secret_file::{
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
 use crate::disk::timed::Timed;
-use crate::log::{self, EventMark, Files, Log, Writer};
+use crate::log::{self, EventMark, Files, Log, Past, Writer};
 use crate::seam::Disk;
 use crate::stream::judge::Doubts;
 use crate::{FileError, LogError, LogSummary, Options, StartError, random};
@@ -39,12 +39,20 @@ pub(crate) fn has_native_game(folder: &Path) -> bool {
     fs::metadata(folder.join(HAS_GAME)).is_ok_and(|it| it.len() == 0)
 }
 
+/// The positions of snapshots that only the running peer knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Snapshots {
+    /// The world's newest.
+    pub sealed: Option<Position>,
+    /// One that is being fetched, or has just come.
+    pub awaited: Option<Position>,
+}
+
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
     path: PathBuf,
     stamps: Option<Stamps>,
-    /// The position of the world's newest, once the peer runs.
-    pub sealed_snapshot: Option<Position>,
+    pub snapshots: Snapshots,
     claim: Option<Arc<Claim>>,
     _lock: FolderLock,
 }
@@ -105,8 +113,8 @@ impl DataDir {
 
     fn lock(path: &Path, runs_peer: bool) -> Result<Self, StartError> {
         let lock = FolderLock::take(path, runs_peer)?;
-        let (stamps, sealed_snapshot, claim) = Default::default();
-        Ok(Self { path: path.to_owned(), stamps, sealed_snapshot, claim, _lock: lock })
+        let (stamps, snapshots, claim) = Default::default();
+        Ok(Self { path: path.to_owned(), stamps, snapshots, claim, _lock: lock })
     }
 
     /// Opens the log on `disk`, which is [`Self::files`] or wraps it.
@@ -143,8 +151,11 @@ impl DataDir {
     /// [Trims](Log::trim) the log, and keeps its edge. That is not worth a sync, nor stopping for: without it, a
     /// reader at one position may be asked to load a snapshot.
     pub fn trim(&self, log: &mut Log, snapshot: Option<Position>) -> Result<(), LogError> {
-        let covered = snapshot.max(self.sealed_snapshot).unwrap_or_default();
-        log.kept_after = self.path.join(HAS_GAME).exists().then_some(covered);
+        let covered = snapshot.max(self.snapshots.sealed).unwrap_or_default();
+        let for_game = self.path.join(HAS_GAME).exists().then_some(covered);
+        // A game that has loaded it needs less with each snapshot of its own.
+        let for_download = self.snapshots.awaited.map(|it| it.max(snapshot.unwrap_or_default()));
+        log.kept_after = for_game.into_iter().chain(for_download).min();
         let before = log.edge;
         log.trim(snapshot)?;
         if let Some(edge) = log.edge.filter(|_| log.edge != before) {
@@ -288,6 +299,11 @@ impl DataDir {
     /// The certificate that was put here, if any.
     pub fn certificate(&self) -> Result<Option<Certificate>, FileError> {
         read_certificate(&self.path)
+    }
+
+    /// What has been fetched of the rounds that the log has skipped.
+    pub fn past(&self, log: &Log) -> Past {
+        Past::open(Files::new(self.path.join("log").join("past")).under(self.claim.clone()), log)
     }
 
     /// The log's files.

@@ -10,8 +10,8 @@ use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
-use crate::disk::data_dir::DataDir;
-use crate::log::Log;
+use crate::disk::data_dir::{DataDir, Snapshots};
+use crate::log::{Log, Past};
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::stream::judge::Doubts;
 use crate::{LogError, LogStats, Pending, Stopped, lock};
@@ -22,13 +22,15 @@ enum Job {
     Append(Vec<Record>),
     Read(Query),
     SetDoubts(Doubts),
-    SetSealedSnapshot(Option<Position>),
+    SetSnapshots(Snapshots),
     Close,
 }
 
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
+    Past(Cursor, Position, oneshot::Sender<Option<Deliveries>>),
+    FillPast(Position, Vec<Record>, oneshot::Sender<()>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
@@ -62,11 +64,12 @@ impl DiskHandle {
     ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
         let (jobs, queue) = mpsc::channel();
         let (done, results) = unbounded_channel();
-        let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
+        let past = dir.past(&log);
+        let handle = Self { jobs, stats: Arc::new(Mutex::new(past.stats(&log))) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
             let _relay = crate::logging::relay_thread();
-            let outcome = serve(log, &mut dir, snapshot, synced, queue, &done, &stats);
+            let outcome = serve((log, past), &mut dir, snapshot, synced, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
@@ -95,6 +98,20 @@ impl DiskHandle {
         let (reply, batch) = Pending::new(Ok(VecDeque::new()));
         let _ = self.jobs.send(Job::Read(Query::Reader(cursor, reply)));
         batch
+    }
+
+    /// What [takes the place](Past::deliveries) of a lost gap, unless that is being fetched or the log is closed.
+    pub fn past(&self, cursor: Cursor, through: Position) -> Pending<Option<Deliveries>> {
+        let (reply, batch) = Pending::new(None);
+        let _ = self.jobs.send(Job::Read(Query::Past(cursor, through, reply)));
+        batch
+    }
+
+    /// [Keeps](Past::fill) a stretch that the peer has skipped. It waits its turn among the readers.
+    pub fn fill_past(&self, through: Position, records: Vec<Record>) -> Pending<()> {
+        let (reply, done) = Pending::new(());
+        let _ = self.jobs.send(Job::Read(Query::FillPast(through, records, reply)));
+        done
     }
 
     /// The log's [checksum](Log::checksum_at) of a position, unless it is closed.
@@ -131,8 +148,8 @@ impl DiskHandle {
         let _ = self.jobs.send(Job::SetDoubts(doubts));
     }
 
-    pub fn set_sealed_snapshot(&self, position: Option<Position>) {
-        let _ = self.jobs.send(Job::SetSealedSnapshot(position));
+    pub fn set_snapshots(&self, snapshots: Snapshots) {
+        let _ = self.jobs.send(Job::SetSnapshots(snapshots));
     }
 
     pub fn close(&self) {
@@ -145,7 +162,7 @@ impl DiskHandle {
 }
 
 fn serve(
-    mut log: Log,
+    (mut log, mut past): (Log, Past),
     dir: &mut DataDir,
     mut snapshot: Option<Position>,
     mut synced: LogIndex,
@@ -168,7 +185,7 @@ fn serve(
                 Job::Read(query) => queries.push_back(query),
                 // The log has the same recoveries, and the next start writes this again.
                 Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
-                Job::SetSealedSnapshot(position) => dir.sealed_snapshot = position,
+                Job::SetSnapshots(snapshots) => dir.snapshots = snapshots,
                 Job::Close => open = false,
             }
         }
@@ -179,18 +196,23 @@ fn serve(
             if let Some(listed) = appends.iter().rev().find_map(Record::snapshots) {
                 snapshot = listed.iter().map(|offer| offer.position).max();
             }
+            // Whoever hears of a gap must find it here.
+            if appends.iter().any(|it| matches!(it, Record::Gap(_))) {
+                *lock(stats) = past.stats(&log);
+            }
             let _ = done.send(Done::Synced(synced));
             dir.trim(&mut log, snapshot)?;
+            past.trim(&log)?;
             dir.keep_spare(&mut log, &appends);
             appends.clear();
-            *lock(stats) = log.stats();
+            *lock(stats) = past.stats(&log);
         }
         // One read between commits: appends wait for little, and readers are never starved.
         is_own_turn = queries.is_empty() || (!is_own_turn && !own.is_empty());
         match if is_own_turn { own.pop_front() } else { queries.pop_front() } {
             Some(Query::Reader(_, reply)) if reply.is_closed() => {}
             Some(Query::Core(ticket, read)) => {
-                let records = log.look(|log| log.read(read))?;
+                let records = log.look(|log| log.read(read))?.map(|it| past.read(read, it));
                 let records =
                     records.inspect_err(|error| tracing::warn!(%error, "cannot serve history"));
                 drop(done.send(records.map_or(Done::Unread(ticket), |it| Done::Read(ticket, it))))
@@ -199,12 +221,23 @@ fn serve(
                 let batch = log.look(|log| log.deliveries(cursor))?;
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
+            Some(Query::Past(cursor, through, reply)) => {
+                drop(reply.send(past.deliveries(&log, cursor, through)))
+            }
+            Some(Query::FillPast(through, records, reply)) => {
+                past.fill(&log, through, records)?;
+                past.trim(&log)?;
+                *lock(stats) = past.stats(&log);
+                _ = reply.send(());
+            }
             Some(Query::Checksum(position, reply)) => {
                 let checksum = log.look(|log| log.checksum_at(position))?;
+                let checksum = checksum.map(|it| it.or_else(|| past.checksum_at(&log, position)));
                 drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
             }
             Some(Query::Records(read, reply)) => {
-                drop(reply.send(log.look(|log| log.read(read))?.unwrap_or_default()))
+                let found = log.look(|log| log.read(read))?.unwrap_or_default();
+                drop(reply.send(past.read(read, found)))
             }
             Some(Query::CheckpointChecksum(position, checksum, reply)) => {
                 let has_it = log.look(|log| log.is_checkpoints_checksum(position, checksum))?;

@@ -15,9 +15,10 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::{Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use murmuration_core::delta::Part;
 use murmuration_core::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Position, Snapshot};
 
 use crate::disk::data_dir::create_private_dir;
@@ -32,6 +33,10 @@ const DRAFT: &str = ".tmp";
 const MAX_MANIFEST_BYTES: u32 = 256 << 10;
 /// A sync of the log can have to wait for all that is dirty, so little is left dirty at a time.
 const SYNC_BYTES: usize = 2 << 20;
+/// A snapshot is taken to be in a download for this long after a part was read: 64 KiB at 20 kbit/s, or a short cut.
+const IN_USE_FOR: Duration = Duration::from_secs(30);
+/// Bounds the room that downloads can make it keep. The last that it has fetched itself is one of these.
+const MAX_COPIES: usize = 4;
 
 pub(crate) struct SnapshotStore {
     dir: PathBuf,
@@ -40,10 +45,24 @@ pub(crate) struct SnapshotStore {
     /// The other files. They stay until the next snapshot is confirmed, since the log may still list them, or the
     /// player may put back one that does.
     strays: Mutex<Vec<Entry>>,
-    /// The sealed snapshot that was last downloaded. It is not the game's, so its file has no name and is not listed.
-    copy: Mutex<Option<(Manifest, Arc<Mutex<File>>)>>,
+    /// The sealed snapshot that was last downloaded, and any that were being served when they were replaced. They
+    /// are not the game's, so their files have no names and are not listed.
+    copies: Mutex<Vec<Copy>>,
     /// Whether the directory is still this run's. It is locked while a name is given or deleted.
     is_open: Mutex<bool>,
+}
+
+struct Copy {
+    manifest: Manifest,
+    file: Arc<Mutex<File>>,
+    /// Where the game's bytes start in the file.
+    start: u64,
+    served: Option<Instant>,
+    is_last_download: bool,
+}
+
+fn is_in_use(served: Option<Instant>) -> bool {
+    served.is_some_and(|it| it.elapsed() < IN_USE_FOR)
 }
 
 #[derive(Clone)]
@@ -71,8 +90,8 @@ impl SnapshotStore {
         create_private_dir(&dir)?;
         let paths = fs::read_dir(&dir).and_then(|all| all.map(|it| Ok(it?.path())).collect());
         let paths: Vec<PathBuf> = paths.map_err(FileError::at(&dir))?;
-        let (entries, strays, copy) = Default::default();
-        let store = Self { dir, entries, strays, copy, is_open: Mutex::new(true) };
+        let (entries, strays, copies) = Default::default();
+        let store = Self { dir, entries, strays, copies, is_open: Mutex::new(true) };
         for path in paths.iter().filter(|it| it.extension().is_none_or(|it| it != ASIDE)) {
             store.take(path, listed).map_err(FileError::at(path))?;
         }
@@ -119,13 +138,13 @@ impl SnapshotStore {
     /// Ends the writes that are under way. Call this before the directory is freed.
     pub fn close(&self) {
         *lock(&self.is_open) = false;
-        *lock(&self.copy) = None;
+        lock(&self.copies).clear();
     }
 
-    /// Those of the game's snapshots, and of the copy.
+    /// Those of the game's snapshots, and of the copies.
     pub fn servable(&self) -> Vec<Manifest> {
         let mut all = self.manifests();
-        all.extend(lock(&self.copy).iter().map(|(manifest, _)| manifest.clone()));
+        all.extend(lock(&self.copies).iter().map(|it| it.manifest.clone()));
         all.sort_by_key(Manifest::offer);
         all
     }
@@ -151,7 +170,6 @@ impl SnapshotStore {
         let encoded = postcard::to_stdvec(&manifest).expect("hashes and numbers always encode");
         let header = [&MAGIC[..], &(encoded.len() as u32).to_le_bytes(), &encoded].concat();
         drop(self.while_open()?);
-        lock(&self.copy).take_if(|(copied, _)| *copied == manifest);
         let mut file = tempfile::NamedTempFile::with_prefix_in(DRAFT, &self.dir)?;
         file.write_all(&header)?;
         self.write(file.as_file(), bytes)?;
@@ -206,11 +224,25 @@ impl SnapshotStore {
 
     /// Keeps a download for whoever asks next, in place of the last.
     pub fn keep_copy(&self, manifest: Manifest, bytes: &[u8]) -> io::Result<()> {
-        *lock(&self.copy) = None;
         let file = tempfile::tempfile_in(&self.dir)?;
         self.write(&file, bytes)?;
-        *lock(&self.copy) = Some((manifest, Arc::new(Mutex::new(file))));
+        let file = Arc::new(Mutex::new(file));
+        self.add_copies([Copy { manifest, file, start: 0, served: None, is_last_download: true }]);
         Ok(())
+    }
+
+    /// Also drops those that nobody needs any more.
+    fn add_copies(&self, new: impl IntoIterator<Item = Copy>) {
+        let (held, mut copies) = (self.manifests(), lock(&self.copies));
+        for copy in new {
+            copies.iter_mut().for_each(|it| it.is_last_download &= !copy.is_last_download);
+            copies.push(copy);
+        }
+        copies.retain(|it| {
+            (it.is_last_download || is_in_use(it.served)) && !held.contains(&it.manifest)
+        });
+        copies.sort_by_key(|it| std::cmp::Reverse((it.is_last_download, it.served)));
+        copies.truncate(MAX_COPIES);
     }
 
     /// Takes back the files that the log does not list and that the world has `sealed`, unless the game has
@@ -224,8 +256,8 @@ impl SnapshotStore {
         adopted.into_iter().for_each(|entry| self.insert(entry, needed, None));
     }
 
-    /// Makes room by dropping the older snapshot that has gone unserved for longest, so that a slow
-    /// download is not overtaken by a game that snapshots often.
+    /// Makes room by dropping the older snapshot that has gone unserved for longest. One that is being served stays
+    /// as a copy, so that no slow download is overtaken by a game that snapshots often.
     fn insert(&self, entry: Entry, needed: &[Offer], in_place_of_all_after: Option<Position>) {
         let (mut entries, mut strays) = (lock(&self.entries), lock(&self.strays));
         strays.extend(entries.extract_if(.., |other| {
@@ -238,9 +270,14 @@ impl SnapshotStore {
         let older = entries.iter().take(entries.len() - 1).enumerate();
         let worth = |entry: &Entry| (needed.contains(&entry.manifest.offer()), entry.served);
         let unused = older.min_by_key(|(_, entry)| worth(entry)).map(|(index, _)| index);
-        if let Some(index) = unused.filter(|_| entries.len() > MAX_SNAPSHOTS) {
-            strays.push(entries.remove(index));
-        }
+        let dropped = unused.filter(|_| entries.len() > MAX_SNAPSHOTS).map(|it| entries.remove(it));
+        strays.extend(dropped.clone());
+        drop((entries, strays));
+        self.add_copies(dropped.filter(|it| is_in_use(it.served)).and_then(|it| {
+            let Entry { manifest, start, served, .. } = it;
+            let file = Arc::new(Mutex::new(File::open(it.path).ok()?));
+            Some(Copy { manifest, file, start, served, is_last_download: false })
+        }));
     }
 
     /// The newest sound snapshot at any of some positions.
@@ -267,7 +304,12 @@ impl SnapshotStore {
     }
 
     /// A part of a snapshot for another peer, which checks it. Nothing if it is gone.
-    pub fn serve(&self, offer: Offer, range: Range<usize>) -> Bytes {
+    pub fn answer(&self, offer: Offer, part: Part) -> Bytes {
+        let read = part.range(offer.bytes as usize).map(|range| self.serve(offer, range));
+        read.filter(|it| !it.is_empty()).map(|it| part.answer(it)).unwrap_or_default()
+    }
+
+    fn serve(&self, offer: Offer, range: Range<usize>) -> Bytes {
         let entry = lock(&self.entries)
             .iter_mut()
             .find(|entry| entry.manifest.offer() == offer)
@@ -275,14 +317,21 @@ impl SnapshotStore {
                 entry.served = Some(Instant::now());
                 entry.clone()
             });
+        let mut copies = lock(&self.copies);
+        let copy = copies.iter_mut().filter(|it| it.manifest.offer() == offer);
+        copy.for_each(|it| it.served = Some(Instant::now()));
+        drop(copies);
         let read = entry
             .map_or_else(|| self.read_copy(offer, range.clone()), |it| it.read(range.clone()).ok());
         read.unwrap_or_default()
     }
 
     fn read_copy(&self, offer: Offer, range: Range<usize>) -> Option<Bytes> {
-        let (_, file) = lock(&self.copy).clone().filter(|(it, _)| it.offer() == offer)?;
-        read_at(&lock(&file), 0, range).ok()
+        let copies = lock(&self.copies);
+        let copy = copies.iter().find(|it| it.manifest.offer() == offer)?;
+        let (file, start) = (copy.file.clone(), copy.start);
+        drop(copies);
+        read_at(&lock(&file), start, range).ok()
     }
 
     /// The newest sound one of these that it holds or has a copy of. This changes nothing.
@@ -365,6 +414,28 @@ mod tests {
         (3..=8).for_each(|position| _ = put(&store, position));
         assert_eq!(positions(&store), [2, 6, 7, 8]);
         assert!(store.serve(first, 0..1).is_empty());
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), MAX_SNAPSHOTS);
+    }
+
+    #[test]
+    fn a_snapshot_or_a_copy_that_is_being_served_can_be_read_after_it_is_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = SnapshotStore::open(dir.path().into(), &[]).unwrap();
+        let copy = |position: u8| {
+            let snapshot =
+                Snapshot { position: Position(position.into()), bytes: vec![position; 9].into() };
+            let manifest = Manifest::of(&snapshot).unwrap();
+            store.keep_copy(manifest.clone(), &snapshot.bytes).unwrap();
+            manifest.offer()
+        };
+        let served = [copy(1), put(&store, 2), put(&store, 3), put(&store, 4), put(&store, 5)];
+        served.iter().for_each(|&offer| _ = store.serve(offer, 0..1));
+        let (unserved, last) = (copy(6), copy(7));
+        (8..12).for_each(|position| _ = put(&store, position));
+        for offer in served.into_iter().chain([last]) {
+            assert_eq!(store.serve(offer, 1..3), [offer.position.0 as u8; 2][..]);
+        }
+        assert!(store.serve(unserved, 0..1).is_empty());
         assert_eq!(fs::read_dir(&dir).unwrap().count(), MAX_SNAPSHOTS);
     }
 

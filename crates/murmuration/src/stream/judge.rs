@@ -4,6 +4,7 @@
 use murmuration_core::{Block, Histories, HistoryId, Lineage, Peer, Position, Record};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::data_dir::Snapshots;
 use crate::disk::disk_thread::DiskHandle;
 use crate::{Bookmark, GivenUp, Stopped};
 
@@ -55,7 +56,7 @@ pub(crate) struct Judge {
     settled_through: Position,
     unsettled_rounds: u64,
     /// What the disk was last told.
-    sealed_snapshot: Option<Position>,
+    snapshots: Snapshots,
 }
 
 impl Judge {
@@ -76,8 +77,9 @@ impl Judge {
     pub fn follow(&mut self, peer: &Peer, disk: &DiskHandle) -> bool {
         self.needs_checksums = peer.may_reuse_positions();
         let sealed = peer.sealed_snapshots().last().map(|it| it.position);
-        if std::mem::replace(&mut self.sealed_snapshot, sealed) != sealed {
-            disk.set_sealed_snapshot(sealed);
+        let snapshots = Snapshots { sealed, awaited: peer.awaited_snapshot() };
+        if std::mem::replace(&mut self.snapshots, snapshots) != snapshots {
+            disk.set_snapshots(snapshots);
         }
         let is_news = self.histories != *peer.histories();
         if is_news {

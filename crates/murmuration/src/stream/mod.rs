@@ -1,5 +1,6 @@
 //! Reading the order: readers, their places, and what they are given.
 
+pub(crate) mod backfill;
 pub(crate) mod clock;
 pub(crate) mod feed;
 pub(crate) mod judge;

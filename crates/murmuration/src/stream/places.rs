@@ -124,7 +124,8 @@ impl State {
     }
 
     async fn is_lost_after(&self, position: Position) -> Result<bool, Stopped> {
-        let next = self.deliveries(Cursor { position, late_reports: usize::MAX }).await?;
-        Ok(matches!(next.front(), Some((Delivery::Gap(Gap::Lost { .. }), ..))))
+        // A stream judges its place again once what follows has been fetched.
+        let next = self.whole_deliveries(Cursor { position, late_reports: usize::MAX }).await?;
+        Ok(next.is_none_or(|it| matches!(it.front(), Some((Delivery::Gap(Gap::Lost { .. }), ..)))))
     }
 }

@@ -28,12 +28,14 @@ pub(crate) struct Source {
     pub clock: watch::Receiver<Clock>,
     /// It hands out no position. The game's own stream vouches for its place.
     pub is_showdown: bool,
+    /// It takes what the peer has skipped as lost, and does not wait until that is fetched.
+    pub skips_past: bool,
 }
 
 impl Source {
     pub fn new(state: &Arc<State>) -> Self {
         let (feed, clock) = (state.feed.subscribe(), state.clock.subscribe());
-        Self { state: state.clone(), feed, clock, is_showdown: false }
+        Self { state: state.clone(), feed, clock, is_showdown: false, skips_past: false }
     }
 
     pub fn for_a_showdown(self) -> Self {
@@ -63,7 +65,10 @@ impl Source {
             // A peer that is behind may have a checkpoint still to come at its last position.
             let is_level = has_been_live_for(round * LIVE_LAG.0 + LIVE_LAG.1);
             let is_early = place.position == head && !is_level;
+            let is_unfetched = self.awaits_past(place.position).await?;
             match self.state.verify(place).await {
+                // Only the events that it has skipped can show whether this place is among them.
+                Ok(Verdict::Stands(_)) if is_unfetched || place.position > head => {}
                 Ok(Verdict::Stands(it)) if is_settled || place.checksum.is_some() => return Ok(it),
                 // A checksum comes from an event that was sealed, and no other peer seals any for this one's world.
                 Ok(Verdict::Ahead) if is_level && place.checksum.is_some() && self.sits_alone() => {
@@ -92,6 +97,24 @@ impl Source {
             };
             changed.map_err(|_| self.state.why_stopped())?;
         }
+    }
+
+    /// A batch of what follows `cursor`, unless the peer has yet to fetch that.
+    async fn deliveries(&self, cursor: Cursor) -> Result<Option<Deliveries>, Stopped> {
+        if self.skips_past {
+            return self.state.deliveries(cursor).await.map(Some);
+        }
+        let batch = self.state.whole_deliveries(cursor).await?;
+        if batch.is_none() {
+            self.state.ask_for_past();
+        }
+        Ok(batch)
+    }
+
+    /// Whether the peer has skipped what follows a position, and has yet to fetch it.
+    async fn awaits_past(&self, position: Position) -> Result<bool, Stopped> {
+        let cursor = Cursor { position, late_reports: usize::MAX };
+        Ok(self.state.disk.stats().awaited.is_some() && self.deliveries(cursor).await?.is_none())
     }
 
     fn sits_alone(&self) -> bool {
@@ -134,7 +157,7 @@ impl Source {
                 let feed = self.feed.borrow_and_update();
                 (feed.head, feed.stopped.clone())
             };
-            let mut deliveries = self.state.deliveries(cursor).await?;
+            let mut deliveries = self.deliveries(cursor).await?.unwrap_or_default();
             // The log is synced a moment before the peer announces that.
             let mut passed = cursor;
             deliveries.retain(|(delivery, ..)| {

@@ -117,6 +117,12 @@ impl Subscription {
         self.allows_gaps = true;
     }
 
+    /// Has it report at once as lost what the peer has skipped, for a reader that would rather load a snapshot.
+    /// Otherwise it waits while the peer fetches those events.
+    pub fn prefer_snapshots(&mut self) {
+        self.source.skips_past = true;
+    }
+
     /// The world's time at the last event, join, leave or wake-up that was handed out: the length of the
     /// rounds before it, in whole milliseconds. It is zero until there has been one.
     pub fn time(&self) -> Duration {

@@ -94,3 +94,50 @@ fn the_retry_of_an_event_that_the_log_lacks_gets_the_first_place() {
     assert_eq!(first.position, retry.position);
     assert!(first == retry, "the retry has another place");
 }
+
+#[test]
+fn a_log_has_each_key_about_once_and_a_restart_finds_them_all_or_says_that_it_has_not() {
+    let game = fast_world(10);
+    let ann = game.enter("ann", None);
+    // A numbered key takes an entry of its own if it does not follow the last.
+    let key = |n: u32| {
+        if n.is_multiple_of(2) { format!("trade {n}") } else { format!("seq.{:032x}.{n}", 7) }
+    };
+    let four_stretches = || {
+        let before = ann.stats().log.bytes_written;
+        (0..4).for_each(|_| pass_checkpoint(&ann));
+        ann.stats().log.bytes_written - before
+    };
+    let (with_no_keys, mut receipts) = (four_stretches(), Vec::new());
+    for stretch in 0..4 {
+        for batch in (5000 * stretch..5000 * (stretch + 1)).step_by(500) {
+            let events = (batch..batch + 500).map(|n| (Bytes::new(), Some(key(n).into_bytes())));
+            let publish = || ann.publish_all(events.clone()).into_iter().map(Pending::wait);
+            until(|| {
+                publish().collect::<Result<Vec<_>, _>>().map(|it| receipts.extend(it)).is_ok()
+            });
+        }
+        pass_checkpoint(&ann);
+    }
+    // Four more copies of those keys would take 2 MB.
+    let bytes = four_stretches();
+    assert!(bytes < with_no_keys + 1_000_000, "{bytes} against {with_no_keys}");
+    ann.stop().wait();
+
+    let ann = game.enter("ann", None);
+    for (n, receipt) in (0..).zip(&receipts).step_by(97) {
+        let fate = answer(ann.look_up(key(n).as_bytes(), Position(0))).unwrap();
+        assert!(matches!(fate, KeyFate::Delivered(it) if it.position == receipt.position), "{n}");
+    }
+    ann.stop().wait();
+    let log = std::fs::read_dir(game.dir.path().join("ann/log")).unwrap();
+    let mut segments = Vec::from_iter(log.map(|it| it.unwrap().path()));
+    segments.sort();
+    segments[..segments.len() - 3].iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    let ann = game.enter("ann", None);
+    assert!(matches!(answer(ann.look_up(key(0).as_bytes(), Position(0))), Ok(KeyFate::Unknown)));
+    assert!(matches!(
+        answer(ann.publish_with_key("", key(0).as_bytes())),
+        Err(PublishError::Unknown)
+    ));
+}

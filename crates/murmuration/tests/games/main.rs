@@ -5,6 +5,7 @@ mod clients;
 mod folders;
 mod founding;
 mod keys;
+mod leaps;
 mod modules;
 mod play;
 mod recoveries;

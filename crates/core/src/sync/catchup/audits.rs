@@ -15,9 +15,8 @@ impl Catchup {
         &mut self,
         id @ CheckpointId { round, hash, .. }: CheckpointId,
     ) {
-        let Some(grounds) = self.skip.as_ref().map(|it| it.grounds(&self.roots, id)) else {
-            return;
-        };
+        let of_skip = self.skip.as_ref().map(|it| it.grounds(&self.roots, id));
+        let Some(grounds) = of_skip.or_else(|| self.leap.as_ref()?.grounds(id)) else { return };
         self.vetting.on_skip((grounds > Grounds::Witnesses).then_some(Mark { round, hash }));
         self.audit.require(round, grounds);
     }

@@ -126,7 +126,8 @@ impl Catchup {
         let is_hidden = ledger.members() <= FULL_MESH
             && me.relay.is_some_and(|relay| relay != me.addr && !is_heard(relay));
         let is_wary = self.is_wary(ledger);
-        if is_stuck || is_wary || is_lost || is_hidden || net.now < self.calling_until {
+        let is_calling = net.now < self.calling_until || self.leap.is_some();
+        if is_stuck || is_wary || is_lost || is_hidden || is_calling {
             self.look_around(net, Some(ledger));
         }
         // To drop a replay would waste the pieces that are on their way, and they would be asked for again.
@@ -201,6 +202,15 @@ impl Catchup {
         let declaration = declaration.filter(|it| is_new && it.len() <= NAMED_PEERS);
         let others = self.bootstrap.introduce(net, caller, current, relays);
         declaration.into_iter().flatten().chain(others).take(NAMED_PEERS).collect()
+    }
+
+    pub fn is_lasting(&self) -> bool {
+        self.standing.is_lasting
+    }
+
+    /// The peers that its roots name.
+    pub fn named(&self) -> impl Iterator<Item = Contact> {
+        self.roots.named()
     }
 
     pub fn has_had_an_answer(&self) -> bool {

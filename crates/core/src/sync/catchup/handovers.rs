@@ -49,7 +49,8 @@ impl Catchup {
     /// Fetches the handovers that are wanted, if any.
     pub(super) fn trace(&mut self, cx: &mut Context, own: Option<&Ledger>, is_new: bool) {
         let is_skipping = self.skip.as_ref().is_some_and(|it| it.wants_proof);
-        if !is_skipping && !self.vetting.wants_proof() {
+        let is_leaping = self.leap.as_ref().is_some_and(|it| it.is_in_sight());
+        if !is_skipping && !is_leaping && !self.vetting.wants_proof() {
             return own.into_iter().for_each(|own| self.fill_archive(cx, own));
         }
         let Some(pin) = self.rule(is_new).pin(own) else { return };

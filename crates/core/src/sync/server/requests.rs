@@ -23,6 +23,8 @@ use crate::wire::{MarkAnswer, MarkQuestion, Message, Object};
 const LIST_ENTRY_BYTES: usize = 6;
 /// What the check of a proof is charged as, so that one asker gets about five a second.
 const SIGNATURE_BYTES: usize = 20_000;
+/// What a sketch or a patch is charged as. At 8,000 a returning player waited 3 s for its rate limit (journal 5601).
+const DELTA_BYTES: usize = 2000;
 /// The most rounds that a witness reads for one answer.
 const MARK_READ: u64 = 256;
 /// A carrier dials a witness once in this long, for all askers together. A handshake is 30 times a question.
@@ -32,8 +34,16 @@ const CARRYING_PAUSE: Duration = Duration::from_millis(100);
 /// sixteenth of its size, since it uses only idle uplink.
 pub(crate) fn price(request: &Message, server: &Server) -> usize {
     match *request {
-        Message::Fetch(Object::Snapshot(..) | Object::Blob(..), ..) => 1000,
-        Message::Fetch(object, _, chunks) => {
+        Message::Fetch(object @ Object::Sketch(..), ..) if !server.has_loaded(object) => {
+            DELTA_BYTES
+        }
+        Message::FetchPatch(name, ref it, ..)
+            if !server.has_loaded(Object::Patch(name, it.tag())) =>
+        {
+            DELTA_BYTES
+        }
+        Message::Fetch(object, ..) if object.is_games() => 1000,
+        Message::Fetch(object, _, chunks) | Message::FetchPast(object, _, chunks) => {
             let asked = if server.has_loaded(object) { chunks } else { u128::MAX };
             1000 + 55 * asked.count_ones() as usize
         }
@@ -147,6 +157,16 @@ impl Server {
                     net.send_message(to, None, Message::Checkpoint(least, start));
                 }
             }
+            Message::AskLeap(least, most) => {
+                let start = bootstrap::leap(ledger, to, (least.max(self.oldest_checkpoint), most));
+                // The founding's says that there is none, so the asker need not wait.
+                let start = start.or_else(|| ledger.checkpoints().next());
+                net.send_messages(
+                    to,
+                    None,
+                    start.map(|it| Message::Checkpoint(least, it)).into_iter(),
+                );
+            }
             Message::AskWitness(ref question) if question.witness == cx.me => {
                 if let Some(start) =
                     bootstrap::start(ledger, question.asker, snapshot, question.rounds)
@@ -157,7 +177,7 @@ impl Server {
                         Some(object) if is_unwritten(object) => {}
                         Some(object) => {
                             let order =
-                                Order { peer: to, object, first: 0, mask: 1, denial: Some(answer) };
+                                Order { denial: Some(answer), ..Order::new(to, object, (0, 1)) };
                             self.order(net, ticket, order)
                         }
                         None => net.send_message(to, None, answer),
@@ -194,20 +214,35 @@ impl Server {
             }
             // A crowd with old tickets must learn this even while all places for orders are taken.
             Message::Fetch(object @ Object::Checkpoint(round, _), ..)
+            | Message::FetchPast(object @ Object::Checkpoint(round, _), ..)
                 if round < self.oldest_checkpoint || ledger.had_no_checkpoint_at(round) =>
             {
                 net.send_message(to, None, Message::Missing(object))
             }
+            Message::FetchPatch(name, patch, first, mask) => {
+                let order = Order::new(to, Object::Patch(name, patch.tag()), (first, mask));
+                self.order(net, ticket, Order { patch: Some(patch), ..order })
+            }
+            // Its tag alone does not say what a patch is.
+            Message::Fetch(Object::Patch(..), ..) => {}
             Message::Fetch(object, first, mask)
                 if !says_it_has(net, to, ledger, object) && !is_unwritten(object) =>
             {
                 let is_loaded = self.has_loaded(object);
-                self.order(net, ticket, Order { peer: to, object, first, mask, denial: None });
+                self.order(net, ticket, Order::new(to, object, (first, mask)));
                 if let (Object::Handovers(from), false) = (object, is_loaded)
                     && let Some(page) = archive.page(ledger, from)
                 {
                     self.fill(ticket, pack(&page).into());
                 }
+            }
+            Message::FetchPast(
+                object @ (Object::Checkpoint(..) | Object::Sets(..)),
+                first,
+                mask,
+            ) if !is_unwritten(object) => {
+                let order = Order { can_wait: true, ..Order::new(to, object, (first, mask)) };
+                self.order(net, ticket, order)
             }
             _ => {}
         }

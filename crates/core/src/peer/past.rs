@@ -1,0 +1,51 @@
+//! The calls with which a driver lets its peer skip history, and fetch that afterwards.
+
+use std::ops::Range;
+
+use super::Peer;
+use crate::store::record::Record;
+use crate::types::Position;
+
+/// About so many members of any world fetch all the history that they have skipped...
+const KEEPERS: u64 = 32;
+/// ...or else one in so many, so that a peer's links and a few strangers are likely to include one.
+const KEEPER_ONE_IN: u64 = 16;
+
+impl Peer {
+    /// Lets it leap to the checkpoint before the newest sealed snapshot when it is far behind: until it has been a
+    /// member, or always if it `has_game`. It logs a lost gap there, so the driver must [fetch that](Self::want_past) for its readers.
+    pub fn allow_leaps(&mut self, has_game: bool) {
+        self.catchup.allow_leaps(has_game);
+    }
+
+    /// Whether it should fetch the history that it has skipped although no reader asks, so that the world keeps it.
+    pub fn keeps_history(&self) -> bool {
+        let Some(ledger) = self.ledger() else { return false };
+        let share = (ledger.members() as u64 / KEEPERS).clamp(1, KEEPER_ONE_IN);
+        let me = ledger.roster.find(self.cx.me);
+        self.catchup.is_lasting() || me.is_some_and(|(_, it)| it.lot().is_multiple_of(share))
+    }
+
+    /// Has it fetch the events after the start of a range and through its end, in place of any others. It does that
+    /// only while it follows the world and fetches no snapshot. This has no outputs.
+    pub fn want_past(&mut self, positions: Option<Range<Position>>) {
+        self.backfill.want(positions);
+    }
+
+    /// The next stretch of those that anyone retains: a checkpoint, and the blocks up to the next one. It is empty if
+    /// there are no more. This has no outputs.
+    pub fn take_past(&mut self) -> Option<Vec<Record>> {
+        self.backfill.take()
+    }
+
+    pub(super) fn advance_backfill(&mut self) {
+        let is_free = !self.catchup.is_busy() && !self.snapshots.is_fetching();
+        if let Some(replica) = self.replica.as_ref().filter(|it| it.fell_behind().is_none())
+            && is_free
+            && self.membership.has_been_live()
+            && !self.cx.is_stalled()
+        {
+            self.backfill.advance(&mut self.cx, replica.ledger(), self.catchup.named());
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Fetching the rounds that a peer has skipped, while it follows the present.
+//!
+//! Its ledger names the earlier checkpoints by their hashes. So it replays one *stretch* at a time, from a checkpoint
+//! to the next, and hands that over only if it ends in the right one. That needs nobody's word. Proofs are checked
+//! too, since the peer will serve them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS};
+use crate::chain::proof::Unproved;
+use crate::context::Context;
+use crate::gossip::neighbours;
+use crate::net::Net;
+use crate::net::links::unrouted;
+use crate::store::record::{Checkpoint, Record};
+use crate::sync::checkpoint::Assembly;
+use crate::sync::fetch::{Fetcher, Source};
+use crate::sync::rounds::Rounds;
+use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time};
+use crate::wire::{Message, Object};
+
+/// A tick spends about this long on proofs, so that the peer's votes are not held up.
+const TICK_US: u64 = 4000;
+/// How many members it asks besides its links and its contacts.
+const STRANGERS: usize = 8;
+/// The pause after a try in which servers have failed.
+const PAUSE: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(crate) struct Backfill {
+    /// The positions after the start, through the end.
+    wanted: Option<Range<Position>>,
+    job: Option<Box<Job>>,
+    done: Option<Vec<Record>>,
+}
+
+struct Job {
+    /// The checkpoints at both ends of each stretch that has wanted events, oldest first.
+    stretches: VecDeque<[CheckpointId; 2]>,
+    /// The first may stand for many, as the ledger's list is full. The checkpoint at its end names those.
+    may_be_thinned: bool,
+    /// Logs drop their oldest rounds, so it bisects. This is the first stretch that is known to be retained, or the count.
+    retained: usize,
+    stage: Stage,
+    fetcher: Fetcher,
+    /// Chooses the strangers.
+    seed: u64,
+    /// The only server, after some have sent rounds of another history.
+    solo: Option<PeerId>,
+    paused_until: Time,
+}
+
+enum Stage {
+    Choosing,
+    /// It fetches the end of the first stretch, for its list.
+    Listing(Assembly),
+    /// It fetches the start of the stretch with this index.
+    Probing(usize, Assembly),
+    Replaying(Replay),
+}
+
+struct Replay {
+    tip: Arc<Ledger>,
+    rounds: Rounds,
+    records: Vec<Record>,
+}
+
+impl Replay {
+    fn from(start: Arc<Ledger>) -> Self {
+        let records = vec![Record::Checkpoint(Arc::new(Checkpoint::bare(start.clone())))];
+        Self { tip: start, rounds: Rounds::default(), records }
+    }
+}
+
+impl Backfill {
+    /// Sets what to fetch. Progress is kept if only the start has moved on.
+    pub fn want(&mut self, wanted: Option<Range<Position>>) {
+        let is_same = |(a, b): (&Range<_>, &Range<_>)| a.start <= b.start && a.end == b.end;
+        if !self.wanted.as_ref().zip(wanted.as_ref()).is_some_and(is_same) {
+            (self.job, self.done) = (None, None);
+        }
+        self.wanted = wanted;
+    }
+
+    pub fn take(&mut self) -> Option<Vec<Record>> {
+        self.done.take()
+    }
+
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+        self.job.iter_mut().for_each(|it| it.fetcher.on_message(net, from, message));
+    }
+
+    /// Moves on, unless the driver has yet to take the last stretch. The peer's roots have `named` some peers.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        own: &Ledger,
+        named: impl Iterator<Item = Contact>,
+    ) {
+        let Some(wanted) = self.wanted.as_ref().filter(|_| self.done.is_none()) else { return };
+        let job = self.job.get_or_insert_with(|| {
+            let mut job = Job {
+                stretches: VecDeque::new(),
+                may_be_thinned: false,
+                retained: 0,
+                stage: Stage::Choosing,
+                fetcher: Fetcher::for_past(),
+                seed: cx.net.rng.u64(..),
+                solo: None,
+                paused_until: cx.net.now,
+            };
+            job.prepend(own, wanted);
+            job.into()
+        });
+        if cx.net.now >= job.paused_until {
+            let expected = job.enlist(cx, own, named);
+            self.done = job.advance(cx, wanted, &expected);
+        }
+        cx.tick_soon();
+    }
+}
+
+impl Job {
+    /// Puts the stretches that a ledger names before the others.
+    fn prepend(&mut self, ledger: &Ledger, wanted: &Range<Position>) {
+        let all = Vec::from_iter(ledger.checkpoints());
+        let is_wanted = |[start, end]: &[CheckpointId; 2]| {
+            start.position.max(wanted.start) < end.position.min(wanted.end)
+        };
+        for stretch in all.windows(2).rev().map(|it| [it[0], it[1]]).filter(is_wanted) {
+            self.stretches.push_front(stretch);
+        }
+        self.may_be_thinned = all.len() >= MAX_CHECKPOINTS
+            && self.stretches.front().is_some_and(|it| it[0].round == Round(0));
+        self.retained = 0;
+    }
+
+    /// Chooses the sources. Returns those that must deny a round before it counts as gone.
+    fn enlist(
+        &mut self,
+        cx: &Context,
+        own: &Ledger,
+        named: impl Iterator<Item = Contact>,
+    ) -> Vec<PeerId> {
+        let links = cx.net.links().map(|it| it.1).filter(|it| it.alive);
+        let links = links.map(|it| (it.route.unwrap_or(unrouted(it.peer)), true, true));
+        let strangers = neighbours::sample(own, cx.me, self.seed).take(STRANGERS);
+        let named = named.map(|it| (it, false, own.roster.find(it.id).is_some()));
+        let (mut sources, mut expected) = (Vec::<Source>::new(), Vec::new());
+        for (contact, is_heard, is_expected) in
+            links.chain(named).chain(strangers.map(|it| (it, false, false)))
+        {
+            expected.extend(is_expected.then_some(contact.id));
+            if sources.iter().all(|it| it.contact.id != contact.id)
+                && self.solo.is_none_or(|it| it == contact.id)
+            {
+                sources.push(Source { contact, head: Round(u64::MAX), is_heard });
+            }
+        }
+        self.fetcher.enlist(sources);
+        expected
+    }
+
+    /// Returns the records of a stretch once it has all, or none if nobody retains any more.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        wanted: &Range<Position>,
+        expected: &[PeerId],
+    ) -> Option<Vec<Record>> {
+        self.take_in(&mut cx.net);
+        let Some(&[_, end]) = self.stretches.front() else { return Some(Vec::new()) };
+        let needed = match &mut self.stage {
+            Stage::Choosing => {
+                let index = self.retained / 2;
+                self.fetcher.cancel(|_| true);
+                self.stage = match self.may_be_thinned {
+                    true => Stage::Listing(Assembly::new(end)),
+                    false => Stage::Probing(index, Assembly::new(self.stretches[index][0])),
+                };
+                return None;
+            }
+            Stage::Probing(index @ 1.., it) if it.has_outline() => {
+                (self.retained, self.stage) = (*index, Stage::Choosing);
+                return None;
+            }
+            Stage::Listing(it) if let Some(ledger) = it.finish() => {
+                self.stretches.pop_front();
+                self.prepend(&ledger, wanted);
+                self.stage = Stage::Choosing;
+                return None;
+            }
+            Stage::Probing(_, it) if let Some(ledger) = it.finish() => {
+                self.stage = Stage::Replaying(Replay::from(Arc::new(ledger)));
+                return None;
+            }
+            Stage::Listing(it) | Stage::Probing(_, it) => {
+                let has_hope = !it.is_whole() && it.order(&mut cx.net, &mut self.fetcher);
+                (!has_hope).then_some(it.id.round)
+            }
+            Stage::Replaying(_) => match self.replay(cx, end) {
+                Ok(records) => return Some(records),
+                Err(lacking) => lacking,
+            },
+        };
+        self.fetcher.hedge(&mut cx.net);
+        needed.into_iter().for_each(|round| self.on_unserved(cx.net.now, round, expected));
+        None
+    }
+
+    fn take_in(&mut self, net: &mut Net) {
+        while let Some((server, object, bytes)) = self.fetcher.collect(net) {
+            let fits = match (object, &mut self.stage) {
+                (Object::Sets(from, count), Stage::Replaying(it)) => {
+                    it.rounds.take(server, from, count, &bytes)
+                }
+                (Object::Checkpoint(round, part), Stage::Listing(it) | Stage::Probing(_, it))
+                    if round == it.id.round =>
+                {
+                    it.take(part, bytes)
+                }
+                _ => true,
+            };
+            if !fits {
+                net.counters.dropped_forged += 1;
+                self.fetcher.suspect(server);
+            }
+        }
+    }
+
+    /// Checks some rounds. Gives the stretch if that is whole, and else any round that no server can supply.
+    fn replay(
+        &mut self,
+        cx: &mut Context,
+        end: CheckpointId,
+    ) -> Result<Vec<Record>, Option<Round>> {
+        let Stage::Replaying(Replay { tip, rounds, records }) = &mut self.stage else {
+            unreachable!("the caller has looked")
+        };
+        let (enough_us, mut is_astray) = (cx.notary.spent_us + TICK_US, false);
+        while tip.head < end.round
+            && cx.notary.spent_us < enough_us
+            && !is_astray
+            && let Some((server, checked)) = rounds.check_next(tip, &mut cx.notary, &cx.shared)
+        {
+            match checked {
+                Ok(sealed) => records.push(Record::Block(cx.shared.apply(tip, sealed))),
+                Err(Unproved::OtherHistory) => is_astray = true,
+                Err(Unproved::False) => {
+                    cx.net.counters.dropped_forged += 1;
+                    rounds.forget(|_, from| from == server);
+                    self.fetcher.suspect(server);
+                }
+            }
+        }
+        if tip.own_id() == Some(end) {
+            let (records, tip) = (std::mem::take(records), tip.clone());
+            self.stretches.pop_front();
+            (self.retained, self.solo, self.fetcher.failures) = (0, None, 0);
+            self.stage = match self.stretches.front() {
+                Some(next) if next[0] == end => Stage::Replaying(Replay::from(tip)),
+                _ => Stage::Choosing,
+            };
+            return Ok(records);
+        } else if is_astray || tip.head >= end.round {
+            // A council that has ended has signed a second history, and nothing shows which server sent that.
+            self.solo.into_iter().for_each(|it| self.fetcher.suspect(it));
+            self.solo = self.fetcher.any_source(&mut cx.net).filter(|_| self.solo.is_none());
+            self.stage = Stage::Choosing;
+            return Err(None);
+        }
+        let next = tip.head + 1;
+        self.fetcher.cancel(|it| matches!(it, Object::Sets(from, n) if from + n.into() <= next));
+        rounds.order(&mut cx.net, &mut self.fetcher, tip.head, end.round);
+        let has_hope = rounds.has(next)
+            || self.fetcher.brings(next)
+            || self.fetcher.can_supply(Object::Sets(next, 1));
+        Err((!has_hope).then_some(next))
+    }
+
+    /// No server is left for a round. If that is not because they lack it, it tries again a few times.
+    fn on_unserved(&mut self, now: Time, round: Round, expected: &[PeerId]) {
+        if self.solo.take().is_some() {
+            return self.stage = Stage::Choosing;
+        } else if !self.fetcher.is_denied(round, expected) {
+            (self.fetcher, self.seed) = (self.fetcher.successor(), self.seed.wrapping_add(1));
+            return self.paused_until = now + PAUSE;
+        }
+        let gone = match std::mem::replace(&mut self.stage, Stage::Choosing) {
+            // Logs also drop the checkpoint at the start of a quiet stretch.
+            Stage::Listing(it) => usize::from(it.id.round > Round(CHECKPOINT_ROUNDS)),
+            Stage::Probing(index, _) => index + 1,
+            Stage::Choosing | Stage::Replaying(_) => 1,
+        };
+        self.stretches.drain(..gone);
+        self.may_be_thinned = false;
+        self.retained = self.retained.checked_sub(gone).unwrap_or(self.stretches.len());
+    }
+}

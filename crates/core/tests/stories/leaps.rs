@@ -1,0 +1,139 @@
+//! Peers that are far behind leap to the newest snapshot, and fetch what lies between afterwards.
+
+use murmuration_core::wire::{Frame, Message, Object};
+use murmuration_core::{CheckpointId, Event, Gap, Phase, Position, Record, Round};
+
+use crate::old_tickets::issue_ticket;
+use crate::snapshots::snapshot;
+use crate::village::Village;
+
+const NEWCOMER: usize = 4;
+
+/// Four members, and a ticket from before several stretches of events. A snapshot follows those, if one is `sealed`.
+fn aged(is_sealed: bool) -> Village {
+    let mut village = Village::of(4).listing(&[0]);
+    issue_ticket(&mut village, 0, NEWCOMER);
+    village.run(10.0);
+    for _ in 0..5 {
+        village.fill(70);
+        village.run(25.0);
+    }
+    let state = snapshot(village.houses[0].events.len() as u64, "true", 10);
+    village.hand_over((0..4).filter(|_| is_sealed), &state);
+    village
+}
+
+impl Village {
+    fn let_newcomer_leap(&mut self) {
+        self.add(0);
+        self.with(NEWCOMER, |peer, _| peer.allow_leaps(false));
+        self.settle();
+    }
+
+    /// Fetches the events of a lost gap. The peer is restarted before each step for which `is_killed` says so.
+    fn backfill(&mut self, gap: Gap, mut is_killed: impl FnMut() -> bool) -> Vec<Event> {
+        let Gap::Lost { after, through } = gap else { panic!("{gap:?}") };
+        let (mut events, mut reached) = (Vec::<Event>::new(), after);
+        for _ in 0..6000 {
+            if is_killed() {
+                self.cut_power(NEWCOMER);
+                self.start(NEWCOMER, 0);
+            }
+            self.with(NEWCOMER, |peer, _| peer.want_past(Some(reached..through)));
+            self.run(0.1);
+            let Some(stretch) = self.with(NEWCOMER, |peer, _| peer.take_past()) else { continue };
+            for record in &stretch {
+                let Record::Block(block) = record else { continue };
+                events.extend(block.events().iter().filter(|it| it.position > reached).cloned());
+                reached = reached.max(block.through());
+            }
+            if stretch.is_empty() || reached == through {
+                return events;
+            }
+        }
+        panic!("it is stuck after {reached}")
+    }
+}
+
+#[test]
+fn a_newcomer_leaps_and_then_gets_all_that_anyone_retains_despite_restarts_and_a_liar() {
+    for seed in 0..4 {
+        let (mut village, mut rng) = (aged(true), fastrand::Rng::with_seed(seed));
+        let start =
+            |it: &Record| if let Record::Checkpoint(it) = it { it.ledger().own_id() } else { None };
+        let checkpoints = Vec::from_iter(village.houses[0].disk.iter().filter_map(start));
+        village.let_newcomer_leap();
+        let [gap @ Gap::Lost { after, through }] = village.houses[NEWCOMER].gaps[..] else {
+            panic!("seed {seed}: it has not leapt")
+        };
+        assert_eq!(through, checkpoints.last().unwrap().position);
+
+        // Only one peer retains the oldest events, and another changes all that it sends.
+        let (keeper, kept) = (rng.usize(..4), checkpoints[rng.usize(..checkpoints.len() - 1)]);
+        for (index, house) in village.houses[..4].iter_mut().enumerate() {
+            house.retains_from = if index == keeper { kept.round } else { checkpoints[4].round };
+        }
+        let mut dice = rng.fork();
+        village.forger = Some(Box::new(move |from, _, frame| {
+            if let Frame::Message(Message::Chunk(chunk)) = frame
+                && from == (keeper + 1) % 4
+            {
+                let mut bytes = chunk.bytes.to_vec();
+                bytes[dice.usize(..chunk.bytes.len())] ^= 1;
+                chunk.version = *blake3::hash(&bytes).as_bytes().first_chunk().unwrap();
+                (chunk.index, chunk.count, chunk.bytes) = (0, 1, bytes.into());
+            }
+        }));
+        let mut kills = 0..3;
+        let events = village.backfill(gap, || rng.u8(..10) == 0 && kills.next().is_some());
+        let retained = after.max(kept.position).0 as usize..through.0 as usize;
+        assert!(events == village.houses[0].events[retained], "seed {seed}");
+    }
+}
+
+#[test]
+fn nobody_leaps_where_no_snapshot_is_sealed() {
+    let mut village = aged(false);
+    village.let_newcomer_leap();
+    assert_eq!(village.houses[NEWCOMER].events, village.houses[0].events);
+}
+
+#[test]
+fn the_word_of_a_lasting_contact_is_no_ground_for_a_leap_without_the_trustees_signatures() {
+    let mut village = aged(true);
+    village.forger = Some(Box::new(|_, _, frame| match frame {
+        Frame::Message(Message::Checkpoint(_, id)) => *id = CheckpointId { hash: [7; 32], ..*id },
+        Frame::Message(Message::Fetch(Object::Checkpoint(round, _), ..)) => {
+            assert_eq!(*round, Round(0), "it has believed that")
+        }
+        _ => {}
+    }));
+    village.let_newcomer_leap();
+    assert_eq!(village.houses[NEWCOMER].events, village.houses[0].events);
+}
+
+#[test]
+fn a_member_that_returns_leaps_only_if_it_has_a_game_and_never_to_a_young_checkpoint() {
+    for has_game in [false, true] {
+        let mut village = Village::of(4).listing(&[0]);
+        village.kill(3);
+        village.run(110.0);
+        village.fill(70);
+        village.run(10.0);
+        let newest =
+            |village: &mut Village| village.with(0, |it, now| it.status(now).checkpoint.unwrap());
+        let old = newest(&mut village);
+        while newest(&mut village) == old {
+            village.fill(10);
+        }
+        let state = snapshot(village.houses[0].events.len() as u64, "true", 10);
+        village.offer(0..3, &state);
+        village.run(1.0);
+        village.start(3, 0);
+        village.with(3, |peer, _| peer.allow_leaps(has_game));
+        village.settle();
+        let lost = Gap::Lost { after: Position(0), through: old.position };
+        assert_eq!(village.houses[3].gaps, Vec::from_iter(has_game.then_some(lost)));
+        assert_eq!(village.phase(3), Phase::Live);
+    }
+}

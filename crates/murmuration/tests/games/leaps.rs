@@ -1,0 +1,111 @@
+//! Real newcomers with an old ticket, which start at a snapshot and fetch the history before it afterwards.
+
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::*;
+
+/// A host with some 20,000 events in several stretches, and a snapshot sealed after those. Gives its first ticket too.
+fn aged_world(game: &Game) -> (Node, Ticket) {
+    let path = game.dir.path().join("ann");
+    let ann = game.run(
+        Options::host(path, |world, me| {
+            *world = World { owner: world.owner, ..game.world.world.clone() };
+            world.voters = vec![me];
+        })
+        .unwrap(),
+    );
+    answer(ann.live()).unwrap();
+    let ticket = ann.ticket();
+    run_to(&ann, 100);
+    for _ in 0..4 {
+        let goal = ann.status().position + 5000;
+        while ann.status().position < goal {
+            let calls = Vec::from_iter((0..500u32).map(|it| ann.publish(it.to_string())));
+            calls.into_iter().for_each(|it| drop(it.wait()));
+        }
+        pass_checkpoint(&ann);
+    }
+    ann.put_snapshot(ann.place(), "the state").wait().unwrap();
+    until(|| ann.status().sealed_snapshot.is_some());
+    run_to(&ann, ann.status().round.0 + 100);
+    (ann, ticket)
+}
+
+/// Reads through a position, and gives each item with its place.
+fn read(node: &Node, after: Bookmark, through: Position) -> Vec<(Delivery, Bookmark)> {
+    let (mut stream, mut items) = (node.subscribe(after), Vec::new());
+    while stream.position() < through {
+        items.push((next_item(&mut stream).unwrap(), stream.bookmark()));
+    }
+    items
+}
+
+#[test]
+fn a_newcomer_that_has_leapt_gives_a_reader_every_event_across_any_restarts() {
+    let game = fast_world(10);
+    let (ann, ticket) = aged_world(&game);
+    let end = ann.status().position;
+    let all = read(&ann, Bookmark::default(), end);
+    for seed in 0..3 {
+        let (mut rng, path) =
+            (fastrand::Rng::with_seed(seed), game.dir.path().join(format!("{seed}")));
+        let (mut own, mut has_leapt) = (Vec::<(Delivery, Bookmark)>::new(), false);
+        while own.len() < all.len() {
+            let bob = game.run(Options::join(&ticket, &path).unwrap());
+            let place = own.last().map(|it| it.1).unwrap_or_default();
+            if rng.bool() {
+                answer(bob.live()).unwrap();
+                own.extend(read(&bob, place, end.min(place.position + rng.u64(..12_000))));
+            }
+            std::thread::sleep(Duration::from_millis(rng.u64(..100)));
+            has_leapt |= path.join("log/past").exists();
+            bob.stop().wait();
+        }
+        assert!(own == all && has_leapt, "seed {seed}");
+    }
+}
+
+#[test]
+fn with_a_fresh_ticket_a_reader_from_the_beginning_gets_a_gap_unless_its_peer_is_an_archive() {
+    let game = fast_world(10);
+    let (ann, _) = aged_world(&game);
+    let (end, ticket) = (ann.status().position, ann.ticket());
+    let join = |name, retention_bytes| {
+        let mut options = Options::join(&ticket, game.dir.path().join(name)).unwrap();
+        (options.listen, options.search_lan) = ("127.0.0.1:0".parse().unwrap(), false);
+        (options.no_port_mapping, options.retention_bytes) = (true, retention_bytes);
+        Node::start(options).unwrap()
+    };
+    let first = next_item(&mut join("bob", 1 << 30).subscribe(Position(0)));
+    assert!(matches!(first, Ok(Delivery::Gap(Gap::Lost { .. }))), "{first:?}");
+    assert!(
+        read(&join("cat", 2 << 30), Bookmark::default(), end)
+            == read(&ann, Bookmark::default(), end)
+    );
+}
+
+#[test]
+fn history_outlasts_the_only_peer_that_had_it_although_no_reader_has_asked() {
+    let game = fast_world(10);
+    let (ann, ticket) = aged_world(&game);
+    let end = ann.status().position;
+    let all = read(&ann, Bookmark::default(), end);
+    let bob = game.run(Options::join(&ticket, game.dir.path().join("bob")).unwrap());
+    assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "the state");
+    let mut hasty = bob.subscribe(Position(0));
+    hasty.prefer_snapshots();
+    while !matches!(next_item(&mut hasty).unwrap(), Delivery::Gap(Gap::Lost { .. })) {
+        assert!(hasty.position() < end, "it has replayed everything");
+    }
+    until(|| bob.stats().log.retained_after == Position(0));
+
+    // A place in what was fetched afterwards is checked like any other.
+    let middle = all[all.len() / 2].1;
+    let false_place = Bookmark { checksum: middle.checksum.map(|it| !it), ..middle };
+    assert!(matches!(next_item(&mut bob.subscribe(false_place)), Err(Stopped::GivenUp(_))));
+
+    ann.stop().wait();
+    assert!(read(&bob, Bookmark::default(), end) == all);
+}
