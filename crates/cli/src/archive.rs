@@ -2,18 +2,15 @@
 //!
 //! Each snapshot is a file in `DIR/archive` that is named by its position. Its first line has its place and its hash.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use murmuration::{Bookmark, Bytes, Delivery, Gap, Node, Position, Stopped, write_whole};
+use murmuration::{Bookmark, Bytes, Delivery, Node, Position, Stopped, write_whole};
 use tracing::warn;
 
 const FOLDER: &str = "archive";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A peer may fetch the events of a gap later. Each time that it has, the archive reads the log again.
-const LOOKS_PER_GAP_CHECK: u64 = 60;
 /// It keeps a snapshot once the log has grown by an event for so many of its bytes. They then take under half as
 /// much room as the log.
 const BYTES_PER_EVENT: u64 = 64;
@@ -68,31 +65,20 @@ impl Archive {
         std::thread::Builder::new().name("murmuration-archive".into()).spawn(run).map(drop)
     }
 
-    /// Reads the whole log, and fetches the module of each activation. Returns once the peer has filled some of a gap.
+    /// Reads the whole log, and fetches the module of each activation. Returns if the log gains earlier events.
     fn follow(&self, node: &Node) -> Result<(), Stopped> {
-        let mut stream = node.subscribe(Position(0));
+        let (mut stream, first) = (node.subscribe(Position(0)), node.stats().log.retained_after);
         stream.allow_gaps();
-        let (mut fetches, mut tried, mut gaps) = (BTreeMap::new(), Position(0), Vec::new());
-        for look in 1_u64.. {
+        let (mut fetches, mut tried) = (std::collections::BTreeMap::new(), Position(0));
+        while node.stats().log.retained_after >= first {
             let deadline = Instant::now() + LOOK_EVERY;
             while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-                let before = stream.bookmark();
-                match stream.next_timeout(left)? {
-                    Some(Delivery::Event(event)) => {
-                        if let Some(id) =
-                            murmuration_game::activated_module(node.world(), &event.payload)
-                        {
-                            fetches.entry(id).or_insert_with(|| node.fetch_module(id.0));
-                        }
-                    }
-                    Some(Delivery::Gap(gap @ Gap::Lost { .. })) => gaps.push((before, gap)),
-                    _ => {}
+                if let Some(Delivery::Event(event)) = stream.next_timeout(left)?
+                    && let Some(id) =
+                        murmuration_game::activated_module(node.world(), &event.payload)
+                {
+                    fetches.entry(id).or_insert_with(|| node.fetch_module(id.0));
                 }
-            }
-            if look.is_multiple_of(LOOKS_PER_GAP_CHECK)
-                && gaps.iter().any(|it| has_changed(node, *it))
-            {
-                break;
             }
             fetches.retain(|_, it| it.try_take().is_none());
             if let Err(error) = self.keep_snapshot(node, &mut tried) {
@@ -117,18 +103,5 @@ impl Archive {
             write_whole(&self.path(it.position), &[line.as_bytes(), &it.bytes].concat(), true)?;
         }
         Ok(())
-    }
-}
-
-/// Whether something else now follows a place than the gap that did.
-fn has_changed(node: &Node, (before, gap): (Bookmark, Gap)) -> bool {
-    let mut stream = node.subscribe(before);
-    stream.allow_gaps();
-    loop {
-        match stream.next_timeout(LOOK_EVERY) {
-            Ok(Some(Delivery::Gap(Gap::Late { .. }))) => {}
-            Ok(Some(next)) => return next != Delivery::Gap(gap),
-            _ => return false,
-        }
     }
 }

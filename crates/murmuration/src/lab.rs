@@ -99,7 +99,7 @@ impl LogThread {
         let dir = DataDir::open(&options.data_dir)?;
         let (log, _) = dir.open_log(Box::new(dir.files()), options.retention_bytes)?;
         let spawned = DiskHandle::spawn(log, None, LogIndex(0), dir);
-        spawned.map(|(disk, results)| Self { disk, results }).map_err(StartError::Thread)
+        spawned.map(|(disk, results)| Self { disk, results })
     }
 
     /// Has records written and synced.

@@ -132,3 +132,28 @@ fn a_page_is_told_of_a_sealed_snapshot_that_no_game_would_take_there() {
         page.assert_is_stuck();
     }
 }
+
+#[test]
+fn a_page_that_is_far_behind_jumps_to_the_newest_snapshot_and_then_agrees_with_the_world() {
+    let mut page = Page::open(false);
+    let town = &mut page.town;
+    town.players[0].is_asleep = true;
+    while town.houses[0].peer.status(town.now).position < Position(56_000) {
+        for _ in 0..500 {
+            let post = Post { topic: None, payload: r#"["bid"]"#.into() };
+            _ = town.houses[0].peer.publish(town.now, post, None, false);
+        }
+        town.run(0.5);
+    }
+    town.run(2.0);
+    let snapshot = Snapshot { position: Position(55_000), bytes: page.snapshot(55_000) };
+    page.town.houses[0].peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+    page.town.houses[0].snapshot = Some(snapshot);
+    page.town.run(5.0);
+    page.town.players[0].is_asleep = false;
+    let news = String::from_iter((0..20).map(|_| page.second()));
+    assert!(news.contains(r#""cause":"gap""#), "it replays everything");
+    // It gains 28 moves a second, so a replay would take half an hour.
+    assert!((0..100).any(|_| page.second().contains(r#""is_ready":true"#)));
+    assert!(!page.seal(57_500, page.snapshot(57_500)));
+}

@@ -27,9 +27,14 @@ impl Peer {
     }
 
     /// Has it fetch the events after the start of a range and through its end, in place of any others. It does that
-    /// only while it follows the world and fetches no snapshot. This has no outputs.
+    /// only while it has nothing newer to fetch. This has no outputs.
     pub fn want_past(&mut self, positions: Option<Range<Position>>) {
         self.backfill.want(positions);
+    }
+
+    /// Has it wait for silent peers before it gives up any of those, and not only what it has leapt over.
+    pub fn insist_on_past(&mut self) {
+        self.backfill.insists = true;
     }
 
     /// The next stretch of those that anyone retains: a checkpoint, and the blocks up to the next one. It is empty if
@@ -42,10 +47,11 @@ impl Peer {
         let is_free = !self.catchup.is_busy() && !self.snapshots.is_fetching();
         if let Some(replica) = self.replica.as_ref().filter(|it| it.fell_behind().is_none())
             && is_free
-            && self.membership.has_been_live()
-            && !self.cx.is_stalled()
+            // Joining goes first, unless the world holds.
+            && (self.membership.has_been_live() || self.cx.is_stalled())
         {
-            self.backfill.advance(&mut self.cx, replica.ledger(), self.catchup.named());
+            let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
+            self.backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use crate::store::record::{Checkpoint, NoteKind};
 use crate::store::sequences::SavedSequences;
-use crate::types::{Position, Round};
+use crate::types::{LedgerVersion, Position, Round};
 
 /// Fewer entries than this are repeated. They take a sixteenth of the shortest stretch that has any new ones.
 const WORTHWHILE: usize = 2048;
@@ -44,14 +44,15 @@ impl Checkpoint {
     }
 
     /// The same without the keys that the whole checkpoint before it has, if those are many. It also gives the
-    /// position of the first of those.
+    /// position of the first of those. Earlier releases open the logs of earlier ledger versions, so those keep all.
     pub fn without_keys_of(&self, earlier: &Self) -> Option<(Self, Position)> {
         let spans = earlier.sequences().zip(self.sequences());
         let counts @ [plain, numbered] = [
             overlap(&earlier.keys.events, &self.keys.events),
             spans.map_or(0, |(earlier, own)| overlap(&earlier.spans, &own.spans)),
         ];
-        let mut short = (plain + numbered >= WORTHWHILE).then(|| self.clone())?;
+        let is_due = plain + numbered >= WORTHWHILE && self.ledger.version() >= LedgerVersion::V3;
+        let mut short = is_due.then(|| self.clone())?;
         let first = short.keys.events.drain(..plain).next().map(|it| it.position);
         let first_span = short.sequences_mut().and_then(|it| it.spans.drain(..numbered).next());
         short.notes.push(NoteKind::EarlierKeys(earlier.round(), counts));

@@ -28,9 +28,22 @@ const TICK_US: u64 = 4000;
 const STRANGERS: usize = 8;
 /// The pause after a try in which servers have failed.
 const PAUSE: Duration = Duration::from_millis(400);
+/// What it gives up is lost for good, so it waits this long for a silent peer that may have it. A machine restarts in less.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// What this run knows of the rounds that it has skipped.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Skipped {
+    /// Up to here it had no choice: it was given that start, or had already looked for those rounds.
+    pub of_necessity: Position,
+    /// Who sent the last round before its leap, and so had the rest.
+    pub holder: Option<PeerId>,
+}
 
 #[derive(Default)]
 pub(crate) struct Backfill {
+    /// It is patient even where it had no choice.
+    pub insists: bool,
     /// The positions after the start, through the end.
     wanted: Option<Range<Position>>,
     job: Option<Box<Job>>,
@@ -51,6 +64,13 @@ struct Job {
     /// The only server, after some have sent rounds of another history.
     solo: Option<PeerId>,
     paused_until: Time,
+    /// The last server that is known to have had the next round.
+    holder: Option<PeerId>,
+    /// Whether it waits for other silent servers than that.
+    is_patient: bool,
+    /// How long it has asked since the last round came, while the peer followed the world, and when it last counted.
+    in_vain: Duration,
+    counted_at: Time,
 }
 
 enum Stage {
@@ -93,15 +113,18 @@ impl Backfill {
         self.job.iter_mut().for_each(|it| it.fetcher.on_message(net, from, message));
     }
 
-    /// Moves on, unless the driver has yet to take the last stretch. The peer's roots have `named` some peers.
+    /// Moves on, unless the driver has yet to take the last stretch. The peer's roots have `named` some peers,
+    /// of which some are lasting contacts.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         own: &Ledger,
-        named: impl Iterator<Item = Contact>,
+        named: impl Iterator<Item = (Contact, bool)>,
+        skipped: Skipped,
     ) {
         let Some(wanted) = self.wanted.as_ref().filter(|_| self.done.is_none()) else { return };
         let job = self.job.get_or_insert_with(|| {
+            let had_choice = wanted.end > skipped.of_necessity;
             let mut job = Job {
                 stretches: VecDeque::new(),
                 may_be_thinned: false,
@@ -111,10 +134,18 @@ impl Backfill {
                 seed: cx.net.rng.u64(..),
                 solo: None,
                 paused_until: cx.net.now,
+                holder: skipped.holder.filter(|_| had_choice),
+                is_patient: had_choice || self.insists,
+                in_vain: Duration::ZERO,
+                counted_at: cx.net.now,
             };
             job.prepend(own, wanted);
             job.into()
         });
+        let passed = cx.net.now.since(std::mem::replace(&mut job.counted_at, cx.net.now));
+        if !cx.is_stalled() {
+            job.in_vain += passed.min(PAUSE);
+        }
         if cx.net.now >= job.paused_until {
             let expected = job.enlist(cx, own, named);
             self.done = job.advance(cx, wanted, &expected);
@@ -143,15 +174,18 @@ impl Job {
         &mut self,
         cx: &Context,
         own: &Ledger,
-        named: impl Iterator<Item = Contact>,
+        named: impl Iterator<Item = (Contact, bool)>,
     ) -> Vec<PeerId> {
         let links = cx.net.links().map(|it| it.1).filter(|it| it.alive);
         let links = links.map(|it| (it.route.unwrap_or(unrouted(it.peer)), true, true));
         let strangers = neighbours::sample(own, cx.me, self.seed).take(STRANGERS);
-        let named = named.map(|it| (it, false, own.roster.find(it.id).is_some()));
+        let named = named
+            .map(|(it, is_lasting)| (it, false, is_lasting || own.roster.find(it.id).is_some()));
+        let contact = |id| own.roster.find(id).map_or(unrouted(id), |(_, it)| it.contact);
+        let holder = self.holder.map(|it| (contact(it), false, true));
         let (mut sources, mut expected) = (Vec::<Source>::new(), Vec::new());
         for (contact, is_heard, is_expected) in
-            links.chain(named).chain(strangers.map(|it| (it, false, false)))
+            links.chain(named).chain(holder).chain(strangers.map(|it| (it, false, false)))
         {
             expected.extend(is_expected.then_some(contact.id));
             if sources.iter().all(|it| it.contact.id != contact.id)
@@ -247,7 +281,10 @@ impl Job {
             && let Some((server, checked)) = rounds.check_next(tip, &mut cx.notary, &cx.shared)
         {
             match checked {
-                Ok(sealed) => records.push(Record::Block(cx.shared.apply(tip, sealed))),
+                Ok(sealed) => {
+                    records.push(Record::Block(cx.shared.apply(tip, sealed)));
+                    (self.holder, self.in_vain) = (Some(server), Duration::ZERO);
+                }
                 Err(Unproved::OtherHistory) => is_astray = true,
                 Err(Unproved::False) => {
                     cx.net.counters.dropped_forged += 1;
@@ -281,11 +318,13 @@ impl Job {
         Err((!has_hope).then_some(next))
     }
 
-    /// No server is left for a round. If that is not because they lack it, it tries again a few times.
+    /// No server is left for a round. If that is not because they lack it, it tries again, with other strangers.
     fn on_unserved(&mut self, now: Time, round: Round, expected: &[PeerId]) {
+        let holder_denies = self.fetcher.is_denied(round, self.holder.as_slice(), false);
+        let may_pass_over = self.in_vain >= PATIENCE || (!self.is_patient && holder_denies);
         if self.solo.take().is_some() {
             return self.stage = Stage::Choosing;
-        } else if !self.fetcher.is_denied(round, expected) {
+        } else if !self.fetcher.is_denied(round, expected, may_pass_over) {
             (self.fetcher, self.seed) = (self.fetcher.successor(), self.seed.wrapping_add(1));
             return self.paused_until = now + PAUSE;
         }

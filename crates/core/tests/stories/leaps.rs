@@ -1,7 +1,7 @@
 //! Peers that are far behind leap to the newest snapshot, and fetch what lies between afterwards.
 
 use murmuration_core::wire::{Frame, Message, Object};
-use murmuration_core::{CheckpointId, Event, Gap, Phase, Position, Record, Round};
+use murmuration_core::{CheckpointId, Event, Gap, Phase, Position, Post, Record, Round};
 
 use crate::old_tickets::issue_ticket;
 use crate::snapshots::snapshot;
@@ -91,6 +91,70 @@ fn a_newcomer_leaps_and_then_gets_all_that_anyone_retains_despite_restarts_and_a
     }
 }
 
+/// Lets the newcomer leap, and then leaves what it has skipped to one holder. Gives the gap.
+fn leap_with_one_holder(holder: usize) -> (Village, Gap) {
+    let mut village = aged(true);
+    let last = village.with(0, |it, now| it.status(now).checkpoint.unwrap());
+    for index in (0..4).filter(|&it| it != holder) {
+        village.houses[index].retains_from = last.round;
+    }
+    village.let_newcomer_leap();
+    let gap = village.houses[NEWCOMER].gaps[0];
+    assert!(matches!(gap, Gap::Lost { through, .. } if through == last.position));
+    (village, gap)
+}
+
+impl Village {
+    /// Whether the newcomer has a stretch of a gap within this time, or has given it up.
+    fn tries_for(&mut self, gap: Gap, seconds: f64) -> Option<Vec<Record>> {
+        let Gap::Lost { after, through } = gap else { panic!("{gap:?}") };
+        self.with(NEWCOMER, |peer, _| peer.want_past(Some(after..through)));
+        self.run(seconds);
+        self.with(NEWCOMER, |peer, _| peer.take_past())
+    }
+
+    fn assert_backfills(&mut self, gap: Gap) {
+        let Gap::Lost { after, through } = gap else { panic!("{gap:?}") };
+        let events = self.backfill(gap, || false);
+        assert!(events == self.houses[0].events[after.0 as usize..through.0 as usize]);
+    }
+}
+
+#[test]
+fn a_backfill_waits_for_the_only_holder_of_its_history_to_come_back() {
+    for (holder, restarts) in [(0, false), (0, true), (2, false)] {
+        let (mut village, gap) = leap_with_one_holder(holder);
+        village.kill(holder);
+        if restarts {
+            village.cut_power(NEWCOMER);
+            village.start(NEWCOMER, 1);
+        }
+        assert!(village.tries_for(gap, 120.0).is_none(), "it has given up on {holder}");
+        village.start(holder, 1);
+        village.assert_backfills(gap);
+    }
+}
+
+#[test]
+fn a_backfill_gives_up_soon_if_the_holder_has_dropped_its_history_and_late_if_it_is_gone() {
+    for (is_gone, seconds) in [(false, 10.0), (true, 400.0)] {
+        let (mut village, gap) = leap_with_one_holder(2);
+        village.houses[2].retains_from = village.houses[0].retains_from;
+        if is_gone {
+            village.kill(2);
+        }
+        assert!(village.tries_for(gap, seconds).is_some_and(|it| it.is_empty()));
+    }
+}
+
+#[test]
+fn a_backfill_goes_on_while_the_world_holds() {
+    let (mut village, gap) = leap_with_one_holder(0);
+    (1..4).for_each(|it| village.kill(it));
+    village.run(20.0);
+    village.assert_backfills(gap);
+}
+
 #[test]
 fn nobody_leaps_where_no_snapshot_is_sealed() {
     let mut village = aged(false);
@@ -135,5 +199,26 @@ fn a_member_that_returns_leaps_only_if_it_has_a_game_and_never_to_a_young_checkp
         let lost = Gap::Lost { after: Position(0), through: old.position };
         assert_eq!(village.houses[3].gaps, Vec::from_iter(has_game.then_some(lost)));
         assert_eq!(village.phase(3), Phase::Live);
+    }
+}
+
+/// The last release opens the folders of a world that has not moved on, and knows no checkpoint that leaves keys out.
+#[test]
+fn a_checkpoint_has_all_its_keys_until_ledger_version_3() {
+    for (mut village, is_new) in [(Village::in_version_1(3, |_| {}), false), (Village::of(3), true)]
+    {
+        for key in 0..2500_u32 {
+            let post = Post { topic: None, payload: Default::default() };
+            let key = key.to_le_bytes();
+            village.with(0, |it, now| it.publish(now, post, Some(&key), true)).unwrap();
+            village.run(0.005);
+        }
+        (0..2).for_each(|_| village.fill(70));
+        let mut all = village.houses[0].disk.iter().rev().filter_map(|it| match it {
+            Record::Checkpoint(it) => Some(it),
+            _ => None,
+        });
+        let (last, earlier) = (all.next().unwrap(), all.next().unwrap());
+        assert_eq!(last.without_keys_of(earlier).is_some(), is_new);
     }
 }

@@ -302,7 +302,7 @@ impl DataDir {
     }
 
     /// What has been fetched of the rounds that the log has skipped.
-    pub fn past(&self, log: &Log) -> Past {
+    pub fn past(&self, log: &Log) -> Result<Past, LogError> {
         Past::open(Files::new(self.path.join("log").join("past")).under(self.claim.clone()), log)
     }
 

@@ -3,7 +3,6 @@
 //! Whatever was appended while the last sync ran shares the next one.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
 use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
@@ -14,7 +13,7 @@ use crate::disk::data_dir::{DataDir, Snapshots};
 use crate::log::{Log, Past};
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::stream::judge::Doubts;
-use crate::{LogError, LogStats, Pending, Stopped, lock};
+use crate::{LogError, LogStats, Pending, StartError, Stopped, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one
 /// batch at a time.
@@ -29,7 +28,7 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
-    Past(Cursor, Position, oneshot::Sender<Option<Deliveries>>),
+    Past(Cursor, Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
     FillPast(Position, Vec<Record>, oneshot::Sender<()>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
@@ -61,20 +60,22 @@ impl DiskHandle {
         snapshot: Option<Position>,
         synced: LogIndex,
         mut dir: DataDir,
-    ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
+    ) -> Result<(Self, UnboundedReceiver<Done>), StartError> {
         let (jobs, queue) = mpsc::channel();
         let (done, results) = unbounded_channel();
-        let past = dir.past(&log);
+        let past = dir.past(&log)?;
         let handle = Self { jobs, stats: Arc::new(Mutex::new(past.stats(&log))) };
         let stats = handle.stats.clone();
-        std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
+        let run = move || {
             let _relay = crate::logging::relay_thread();
             let outcome = serve((log, past), &mut dir, snapshot, synced, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
             }
-        })?;
+        };
+        let thread = std::thread::Builder::new().name("murmuration-disk".into());
+        thread.spawn(run).map_err(StartError::Thread)?;
         Ok((handle, results))
     }
 
@@ -101,8 +102,12 @@ impl DiskHandle {
     }
 
     /// What [takes the place](Past::deliveries) of a lost gap, unless that is being fetched or the log is closed.
-    pub fn past(&self, cursor: Cursor, through: Position) -> Pending<Option<Deliveries>> {
-        let (reply, batch) = Pending::new(None);
+    pub fn past(
+        &self,
+        cursor: Cursor,
+        through: Position,
+    ) -> Pending<Result<Option<Deliveries>, Stopped>> {
+        let (reply, batch) = Pending::new(Ok(None));
         let _ = self.jobs.send(Job::Read(Query::Past(cursor, through, reply)));
         batch
     }
@@ -212,7 +217,10 @@ fn serve(
         match if is_own_turn { own.pop_front() } else { queries.pop_front() } {
             Some(Query::Reader(_, reply)) if reply.is_closed() => {}
             Some(Query::Core(ticket, read)) => {
-                let records = log.look(|log| log.read(read))?.map(|it| past.read(read, it));
+                let records = match log.look(|log| log.read(read))? {
+                    Ok(found) => past.read(&log, read, found)?,
+                    failed => failed,
+                };
                 let records =
                     records.inspect_err(|error| tracing::warn!(%error, "cannot serve history"));
                 drop(done.send(records.map_or(Done::Unread(ticket), |it| Done::Read(ticket, it))))
@@ -222,7 +230,9 @@ fn serve(
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
             Some(Query::Past(cursor, through, reply)) => {
-                drop(reply.send(past.deliveries(&log, cursor, through)))
+                let batch = past.deliveries(&log, cursor, through)?;
+                *lock(stats) = past.stats(&log);
+                drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
             Some(Query::FillPast(through, records, reply)) => {
                 past.fill(&log, through, records)?;
@@ -231,13 +241,15 @@ fn serve(
                 _ = reply.send(());
             }
             Some(Query::Checksum(position, reply)) => {
-                let checksum = log.look(|log| log.checksum_at(position))?;
-                let checksum = checksum.map(|it| it.or_else(|| past.checksum_at(&log, position)));
+                let checksum = match log.look(|log| log.checksum_at(position))? {
+                    Ok(None) => past.checksum_at(&log, position)?,
+                    known => known,
+                };
                 drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
             }
             Some(Query::Records(read, reply)) => {
                 let found = log.look(|log| log.read(read))?.unwrap_or_default();
-                drop(reply.send(past.read(read, found)))
+                drop(reply.send(past.read(&log, read, found)?.unwrap_or_default()))
             }
             Some(Query::CheckpointChecksum(position, checksum, reply)) => {
                 let has_it = log.look(|log| log.is_checkpoints_checksum(position, checksum))?;

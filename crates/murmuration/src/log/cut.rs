@@ -43,7 +43,7 @@ fn cut(disk: &mut dyn Disk, round: Option<Round>) -> Result<(), LogError> {
     // A segment with no record left goes too, since only a checkpoint may follow a hole. The first stays.
     let earlier = scan.segments.iter().rfind(|it| it.number < segment.number);
     let last = earlier.filter(|_| !has_record).unwrap_or(segment);
-    if last.header.format != FORMAT {
+    if last.header.format < FORMAT {
         // Earlier programs must refuse the log at every step. A header lies within one sector.
         disk.rewrite(last.number, 0, &Header { format: FORMAT, ..last.header }.encode())?;
     }

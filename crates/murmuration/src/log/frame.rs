@@ -40,8 +40,10 @@ pub const HEADER_BYTES: usize = 40;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
-/// What every new segment says. A program that reads only earlier formats refuses the whole log.
+/// What a new segment says. A program that reads only earlier formats refuses the whole log.
 pub const FORMAT: u32 = 9;
+/// What one says instead whose checkpoint leaves out keys. An earlier program would take that record for damage.
+pub const SHORTENED_FORMAT: u32 = 10;
 /// Earlier formats have the same frames, but records that this version cannot read.
 const OLDEST_FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;
@@ -94,7 +96,7 @@ impl Header {
         };
         if !segment.starts_with(MAGIC) || !is_intact(16) {
             return Ok(None);
-        } else if !(OLDEST_FORMAT..=FORMAT).contains(&word(segment, 8)) {
+        } else if !(OLDEST_FORMAT..=SHORTENED_FORMAT).contains(&word(segment, 8)) {
             return Err(LogError::Version(word(segment, 8)));
         }
         Ok(is_intact(HEADER_BYTES - 4).then(|| Self {

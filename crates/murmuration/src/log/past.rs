@@ -1,7 +1,8 @@
 //! A second log, with the rounds that the first has skipped and that the peer has fetched since.
 //!
 //! The first log's *holes* are filled in order, so this one only grows at its end too. Up to its head each hole is
-//! settled: it has the events, or nobody retained them. It holds no vote and no key, and is dropped if it is unsound.
+//! settled: it has the events, or nobody retained them. It holds no vote and no key, so an unsound end is dropped
+//! and fetched again. The rest may be the world's last copy.
 
 use std::ops::Range;
 
@@ -9,12 +10,16 @@ use murmuration_core::{Gap, Position, Read, Record};
 
 use super::segment::Segment;
 use super::{Files, Log, LogStats};
+use crate::disk::secret_file::if_present;
 use crate::seam::Disk;
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{Delivery, LogError, Options};
 
-/// It gets what the first log leaves of the retention, and at least this part.
+/// It gets what the first log's later rounds leave of the retention, and at least this part.
 const LEAST_SHARE: u64 = 4;
+
+/// As of [`Log::look`]: the outer error stops the peer, and the inner one fails one read.
+type Looked<T> = Result<Result<T, LogError>, LogError>;
 
 pub(crate) struct Past {
     files: Files,
@@ -43,25 +48,56 @@ impl Log {
 
 impl Past {
     /// Opens what `files` have of the holes in the `first` log.
-    pub fn open(files: Files, first: &Log) -> Self {
+    pub fn open(files: Files, first: &Log) -> Result<Self, LogError> {
         let mut past = Self { files, log: None };
-        if past.files.segments().is_ok_and(|it| !it.is_empty()) {
-            let opened = Log::open(Box::new(past.files.again()), first.writer, u64::MAX);
-            // A repair or a restored backup may have taken the first log back.
-            past.log = opened.ok().map(|it| it.0).filter(|it| it.head() <= first.head());
-            if past.log.is_none() {
-                past.discard();
-            }
-        }
-        past
+        past.reopen(first)?;
+        Ok(past)
     }
 
-    fn discard(&mut self) {
+    /// Opens the longest part that is sound, and that the `first` log reaches.
+    fn reopen(&mut self, first: &Log) -> Result<(), LogError> {
         self.log = None;
-        let mut all = self.files.segments().unwrap_or_default();
-        all.sort_unstable();
-        // What is left is found again at the next start.
-        all.into_iter().for_each(|(number, _)| _ = self.files.remove(number));
+        while let Some(&last) = self.numbers()?.last() {
+            match Log::open(Box::new(self.files.again()), first.writer, u64::MAX) {
+                Ok((log, _)) => {
+                    // A repair or a restored backup may have taken the first log back.
+                    let is_beyond = |it: &&Segment| {
+                        it.spans.last().is_some_and(|it| it.head.position > first.head())
+                    };
+                    let Some(from) = log.segments.iter().find(is_beyond).map(|it| it.number) else {
+                        self.log = Some(log);
+                        break;
+                    };
+                    drop(log);
+                    self.remove_from(from)?;
+                }
+                Err(LogError::OtherPeer { .. }) => self.remove_from(0)?,
+                Err(LogError::Damaged { segment, problem, .. }) => {
+                    tracing::warn!(
+                        segment,
+                        problem,
+                        "`log/past` is damaged, so its end is fetched again"
+                    );
+                    self.remove_from(segment.min(last))?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn numbers(&mut self) -> Result<Vec<u64>, LogError> {
+        let files = if_present(self.files.segments())?.unwrap_or_default();
+        let mut numbers = Vec::from_iter(files.into_iter().map(|(number, _)| number));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Newest first, so that a crash leaves no hole.
+    fn remove_from(&mut self, first: u64) -> Result<(), LogError> {
+        self.log = None;
+        let mut doomed = self.numbers()?.into_iter().rev().take_while(|&it| it >= first);
+        Ok(doomed.try_for_each(|it| self.files.remove(it))?)
     }
 
     fn head(&self) -> Position {
@@ -145,41 +181,52 @@ impl Past {
     pub fn trim(&mut self, first: &Log) -> Result<(), LogError> {
         let Some(log) = &mut self.log else { return Ok(()) };
         if first.holes().all(|it| it.start >= log.head()) {
-            self.discard();
-            return Ok(());
+            return self.remove_from(0);
         }
-        let all = first.retention_bytes;
-        log.retention_bytes = all.saturating_sub(first.bytes()).max(all / LEAST_SHARE);
+        // A replay would have pushed out what precedes the hole, so that does not count.
+        let later = first.segments.iter().rev().take_while(|it| it.holes.is_empty());
+        let (all, later) = (first.retention_bytes, later.map(|it| it.bytes).sum());
+        log.retention_bytes = all.saturating_sub(later).max(all / LEAST_SHARE);
         log.trim(Some(Position(u64::MAX)))
     }
 
-    /// Reads from it. If it is damaged it goes, and is fetched again.
-    fn look<T>(&mut self, read: impl Fn(&mut Log) -> Result<T, LogError>) -> Option<T> {
-        let outcome = self.log.as_mut()?.look(read);
-        if let Err(error) = &outcome {
-            tracing::warn!(%error, "history that was fetched afterwards is damaged, and is dropped");
-            self.discard();
+    /// Reads from it, unless it has nothing. A damaged end goes, and is fetched again.
+    fn look<T>(
+        &mut self,
+        first: &Log,
+        read: impl Fn(&mut Log) -> Result<T, LogError>,
+    ) -> Looked<Option<T>> {
+        match self.log.as_mut().map(|log| log.look(read)) {
+            None => Ok(Ok(None)),
+            Some(Err(LogError::Damaged { segment, .. })) => {
+                self.remove_from(segment)?;
+                self.reopen(first).map(|()| Ok(None))
+            }
+            Some(looked) => Ok(looked?.map(Some)),
         }
-        outcome.ok()?.ok()
     }
 
-    /// Answers one of the core's reads, given what the first log has `found`.
-    pub fn read(&mut self, read: Read, found: Vec<Record>) -> Vec<Record> {
+    /// Answers one of the core's reads, given what the `first` log has `found`.
+    pub fn read(&mut self, first: &Log, read: Read, found: Vec<Record>) -> Looked<Vec<Record>> {
         let is_answer = |records: &[Record]| match (read, records.first()) {
             (Read::Blocks { from, .. }, Some(Record::Block(it))) => it.round() == from,
             (_, first) => first.is_some(),
         };
         if is_answer(&found) || matches!(read, Read::NextCheckpoint(_)) {
-            return found;
+            return Ok(Ok(found));
         }
-        self.look(|log| log.read(read)).filter(|it| is_answer(it)).unwrap_or(found)
+        let own = self.look(first, |log| log.read(read))?;
+        Ok(own.map(|it| it.filter(|it| is_answer(it)).unwrap_or(found)))
     }
 
-    pub fn checksum_at(&mut self, first: &Log, position: Position) -> Option<u32> {
-        first
+    pub fn checksum_at(&mut self, first: &Log, position: Position) -> Looked<Option<u32>> {
+        if !first
             .holes()
-            .find(|it| it.start < position && position <= it.end && first.is_awaited(it))?;
-        self.look(|log| log.checksum_at(position))?
+            .any(|it| it.start < position && position <= it.end && first.is_awaited(&it))
+        {
+            return Ok(Ok(None));
+        }
+        Ok(self.look(first, |log| log.checksum_at(position))?.map(Option::flatten))
     }
 
     /// What a reader at `cursor` gets in place of the `first` log's lost gap `through` a position. There is no
@@ -189,13 +236,18 @@ impl Past {
         first: &Log,
         cursor: Cursor,
         through: Position,
-    ) -> Option<Deliveries> {
+    ) -> Looked<Option<Deliveries>> {
         let mut batch = Deliveries::new();
         let hole = first.holes().find(|it| cursor.position < it.end && it.end <= through);
         if let Some(hole) = hole.filter(|it| first.is_awaited(it)) {
             let cursor = Cursor { late_reports: 0, ..cursor };
-            let is_fetched = self.head() > cursor.position.max(hole.start);
-            batch = is_fetched.then(|| self.look(|log| log.deliveries(cursor)))??;
+            if self.head() <= cursor.position.max(hole.start) {
+                return Ok(Ok(None));
+            }
+            batch = match self.look(first, |log| log.deliveries(cursor))? {
+                Ok(Some(batch)) => batch,
+                none => return Ok(none),
+            };
             let mut passed = cursor;
             batch.retain(|(delivery, ..)| {
                 let is_within = passed.position < through;
@@ -209,6 +261,6 @@ impl Past {
         if let Some((Delivery::Gap(Gap::Lost { through: end, .. }), ..)) = batch.back_mut() {
             *end = through.min(*end);
         }
-        Some(batch)
+        Ok(Ok(Some(batch)))
     }
 }

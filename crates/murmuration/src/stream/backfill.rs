@@ -33,7 +33,7 @@ impl State {
             _ => None,
         };
         match batch.iter().enumerate().find_map(|(index, it)| Some((index, end_of_gap(&it.0)?))) {
-            Some((0, through)) => return Ok(self.disk.past(cursor, through).await),
+            Some((0, through)) => return self.disk.past(cursor, through).await,
             Some((index, _)) => batch.truncate(index),
             None => {}
         }
@@ -42,9 +42,8 @@ impl State {
 
     /// Says that a reader waits for that.
     pub fn ask_for_past(&self) {
-        if !self.demand.is_made.swap(true, Ordering::Relaxed) {
-            self.demand.news.notify_one();
-        }
+        self.demand.is_made.store(true, Ordering::Relaxed);
+        self.demand.news.notify_one();
     }
 }
 
@@ -74,7 +73,7 @@ pub(crate) async fn keep(state: Arc<State>) {
             }
             (None, _) => {
                 while state.disk.stats().missing.is_none() {
-                    feed.changed().await.expect("this task keeps the sender");
+                    tokio::select! { _ = feed.changed() => {}, () = state.demand.news.notified() => {} }
                 }
             }
         }

@@ -133,6 +133,8 @@ fn a_log_has_each_key_about_once_and_a_restart_finds_them_all_or_says_that_it_ha
     let log = std::fs::read_dir(game.dir.path().join("ann/log")).unwrap();
     let mut segments = Vec::from_iter(log.map(|it| it.unwrap().path()));
     segments.sort();
+    let format = |path| std::fs::read(path).unwrap()[8];
+    assert_eq!((format(&segments[0]), segments.iter().map(format).max()), (9, Some(10)));
     segments[..segments.len() - 3].iter().for_each(|it| std::fs::remove_file(it).unwrap());
     let ann = game.enter("ann", None);
     assert!(matches!(answer(ann.look_up(key(0).as_bytes(), Position(0))), Ok(KeyFate::Unknown)));

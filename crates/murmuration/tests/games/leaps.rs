@@ -1,10 +1,21 @@
 //! Real newcomers with an old ticket, which start at a snapshot and fetch the history before it afterwards.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use murmuration::*;
 
 use crate::support::*;
+
+fn add_stretch(ann: &Node) {
+    let goal = ann.status().position + 5000;
+    while ann.status().position < goal {
+        let calls = Vec::from_iter((0..500u32).map(|it| ann.publish(it.to_string())));
+        calls.into_iter().for_each(|it| drop(it.wait()));
+    }
+    pass_checkpoint(ann);
+}
 
 /// A host with some 20,000 events in several stretches, and a snapshot sealed after those. Gives its first ticket too.
 fn aged_world(game: &Game) -> (Node, Ticket) {
@@ -20,12 +31,7 @@ fn aged_world(game: &Game) -> (Node, Ticket) {
     let ticket = ann.ticket();
     run_to(&ann, 100);
     for _ in 0..4 {
-        let goal = ann.status().position + 5000;
-        while ann.status().position < goal {
-            let calls = Vec::from_iter((0..500u32).map(|it| ann.publish(it.to_string())));
-            calls.into_iter().for_each(|it| drop(it.wait()));
-        }
-        pass_checkpoint(&ann);
+        add_stretch(&ann);
     }
     ann.put_snapshot(ann.place(), "the state").wait().unwrap();
     until(|| ann.status().sealed_snapshot.is_some());
@@ -108,4 +114,74 @@ fn history_outlasts_the_only_peer_that_had_it_although_no_reader_has_asked() {
 
     ann.stop().wait();
     assert!(read(&bob, Bookmark::default(), end) == all);
+}
+
+/// A host, and the folder of a stopped peer that has fetched all that it had skipped.
+fn backfilled(game: &Game) -> (Node, Options) {
+    let (ann, ticket) = aged_world(game);
+    let options = Options::join(&ticket, game.dir.path().join("bob")).unwrap();
+    let bob = game.run(options.clone());
+    read(&bob, Bookmark::default(), ann.status().position);
+    bob.stop().wait();
+    (ann, options)
+}
+
+fn past_segments(options: &Options) -> Vec<PathBuf> {
+    let files = fs::read_dir(options.data_dir.join("log/past")).unwrap();
+    let mut segments = Vec::from_iter(files.map(|it| it.unwrap().path()));
+    segments.sort();
+    segments
+}
+
+#[test]
+fn damage_to_the_end_of_fetched_history_leaves_the_rest_and_a_failing_disk_leaves_all() {
+    let game = fast_world(10);
+    let (ann, mut options) = backfilled(&game);
+    let end = ann.status().position;
+    let all = read(&ann, Bookmark::default(), end);
+    let segments = past_segments(&options);
+
+    // A folder in a file's place cannot be read.
+    let unreadable = options.data_dir.join("log/past/0000009999.seg");
+    fs::create_dir(&unreadable).unwrap();
+    (options.listen, options.search_lan) = ("127.0.0.1:0".parse().unwrap(), false);
+    options.no_port_mapping = true;
+    assert!(Node::start(options.clone()).is_err());
+    fs::remove_dir(&unreadable).unwrap();
+    assert_eq!(past_segments(&options), segments);
+
+    let last = segments.last().unwrap();
+    let mut bytes = fs::read(last).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(last, bytes).unwrap();
+    let kept = fs::read(&segments[0]).unwrap();
+    let bob = game.run(options.clone());
+    assert!(fs::read(&segments[0]).is_ok_and(|it| it == kept), "it has dropped sound history");
+    assert!(read(&bob, Bookmark::default(), end) == all);
+}
+
+#[test]
+fn a_game_that_returns_with_a_full_log_keeps_what_it_has_missed_as_a_replay_would() {
+    let mut game = fast_world(10);
+    let (ann, ticket) = aged_world(&game);
+    game.retention_bytes = 8 << 20;
+    let options = Options::join(&ticket, game.dir.path().join("bob")).unwrap();
+    let bob = game.run(options.clone());
+    answer(bob.live()).unwrap();
+    (0..8).for_each(|_| pass_checkpoint(&ann));
+    let place = ann.place();
+    until(|| bob.status().position >= place.position);
+    bob.stop().wait();
+
+    (0..4).for_each(|_| add_stretch(&ann));
+    run_to(&ann, ann.status().round.0 + 100);
+    ann.put_snapshot(ann.place(), "a later state").wait().unwrap();
+    let end = ann.status().position;
+    until(|| ann.status().sealed_snapshot.is_some_and(|it| it.position == end));
+    run_to(&ann, ann.status().round.0 + 100);
+    fs::write(options.data_dir.join(HAS_GAME), "a module").unwrap();
+    let bob = game.run(options);
+    until(|| bob.status().position >= end);
+    until(|| bob.stats().log.missing.is_none());
+    assert!(read(&bob, place, end) == read(&ann, place, end));
 }

@@ -208,9 +208,9 @@ impl Catchup {
         self.standing.is_lasting
     }
 
-    /// The peers that its roots name.
-    pub fn named(&self) -> impl Iterator<Item = Contact> {
-        self.roots.named()
+    /// The peers that its roots name, and whether each is a lasting contact.
+    pub fn named(&self) -> impl Iterator<Item = (Contact, bool)> {
+        self.roots.named().map(|it| (it, self.roots.is_lasting(it.id)))
     }
 
     pub fn has_had_an_answer(&self) -> bool {

@@ -158,6 +158,11 @@ impl Catchup {
             self.leaps = Leaps::Never;
         } else {
             self.doubt_unless_witnessed(id);
+            if is_leap {
+                self.skipped.holder = self.rounds.last_server.or(self.fetcher.supplier);
+            } else {
+                self.skipped.of_necessity = id.position;
+            }
         }
         self.leap = None;
         !is_refused
