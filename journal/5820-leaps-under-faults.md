@@ -31,11 +31,18 @@ These ran one to three times each on real daemons, on a busy machine, with round
 - Every peer was replaced twice, each time once its successors had nothing `unfetched`. A new archive then got all history. A peer that leaves does not wait for that.
 - An archive fetched history across a recovery. A second recovery then gave up the later part of that, and after `repair` its stream was the world's.
 - A newcomer's disk filled at three sizes. It stopped and said why, and gave every event once it had room.
+- In a world of 1,045 checkpoints, whose ledger no longer named the oldest, an archive was killed once during its backfill. Its first 6,000 events, which cover those, were the host's. It was stopped after an eighth of the 2.8 GB, which came at about 7 MB/s.
 - Folders of release 01a52e50 went on into version 3, and 18,000 keys got their receipts after each kill.
 
 A page's jump to the newest snapshot had no test. It has one in the client's stories now.
 
 Not tried: a power cut on a real disk, a session's outbox across a leap, and a leap among more than eight peers. An archive used to read its log again once a gap was filled. Its reader waits for a backfill, and so meets only gaps that are final, and that code is gone.
+
+## Two tests that failed once on a busy machine
+
+Skyreach's churn test asserted that a plain reader had had its gap as soon as the game had caught up. The game goes to a snapshot at once, and the reader's gap now waits until the peer is live and has asked for those events. Under load it came 2 to 13 s later, so the test waits for it.
+
+The daemon's test of a ban in rounds that are given up killed its peer as soon as the ban was confirmed. That happens once it is sealed, which can be before this peer's log has the block. The test now waits for the log. This cause was read, and the failure was not seen again.
 
 ## Allowances
 

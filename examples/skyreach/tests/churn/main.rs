@@ -158,8 +158,14 @@ impl World {
         self.players.values().for_each(|it| it.progress.gives_way.store(false, SeqCst));
     }
 
-    fn used_a_snapshot(&self, name: u8) -> bool {
-        self.players[&name].progress.used_a_snapshot.load(SeqCst)
+    /// A game goes to a snapshot at once. A plain reader is told of the gap only once its peer has asked for those events.
+    async fn assert_used_a_snapshot(&self, name: u8) {
+        let start = Instant::now();
+        while !self.players[&name].progress.used_a_snapshot.load(SeqCst) {
+            assert!(start.elapsed() < Duration::from_secs(120), "player {name} has had no gap");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        println!("player {name} had its gap after {:.1?} more", start.elapsed());
     }
 }
 
@@ -240,11 +246,12 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     let leaving = world.players.remove(&1).unwrap().node.leave();
     world.play_on(200, "with a newcomer, a leaver and the founder back").await;
     leaving.await.unwrap();
-    assert!(world.used_a_snapshot(0) && world.used_a_snapshot(6));
+    world.assert_used_a_snapshot(0).await;
+    world.assert_used_a_snapshot(6).await;
 
     world.start_with(8, invitation).await;
     world.play_on(200, "with a newcomer whose inviter and checkpoint are gone").await;
-    assert!(world.used_a_snapshot(8));
+    world.assert_used_a_snapshot(8).await;
 
     world.players.remove(&2).unwrap().node.stop().await;
     world.cut_power(&[3]).await;
@@ -259,7 +266,7 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     }
     world.start(7).await;
     world.play_on(200, "after all lost power at once").await;
-    assert!(world.used_a_snapshot(7));
+    world.assert_used_a_snapshot(7).await;
 
     let claims = world.claims.lock().unwrap();
     println!("{} hashes compared at {} positions", claims.compared, claims.hashes.len());
