@@ -830,4 +830,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
+- [5901](5901-a-new-hot-path-that-is-not-merged.md) A new hot path that is not merged yet: one vote, early ends, the interval and the trees
 - [5820](5820-leaps-under-faults.md) Leaps under faults: a backfill that gave up too soon, and fetched history that was dropped
