@@ -88,8 +88,7 @@ impl Context {
     pub fn begin_tick(&mut self, head: Round, unsealed: u64) {
         let (late, apart) = self.ticks.begin(&self.net);
         let is_very_late = late > self.net.duration(timeouts::VERY_LATE_TICK);
-        self.net.cpu_lag.note(late, apart, unsealed);
-        self.net.cpu_lag.note_spell(is_very_late, apart, head);
+        self.net.budget.note_tick((late, apart), is_very_late, (head, unsealed));
     }
 
     /// Brings the upkeep forward.

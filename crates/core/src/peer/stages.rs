@@ -40,7 +40,7 @@ impl Peer {
             calls: self.publishing.calls().times_in(set),
             usual: (first, step),
             margin: net.round * 3 / 2,
-            own_lag: net.cpu_lag.turns(TURNS_PER_ROUND),
+            own_lag: net.budget.turns(TURNS_PER_ROUND),
         };
         self.stopwatch.on_applied(net.now, lap);
     }

@@ -12,7 +12,7 @@ use crate::council::fence::Fence;
 use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
-use crate::net::stride::Pace;
+use crate::net::budget::Pace;
 use crate::order::round::OpenRound;
 use crate::order::timing::Timing;
 use crate::params;
@@ -58,7 +58,7 @@ pub(crate) struct Publishing {
 /// seal, which is over before the neighbours' heartbeats can tell of it. No call can meet the deadline.
 pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
     let seal = cx.timing.stable_age + cx.timing.patience;
-    seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.cpu_lag.is_felt()
+    seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.budget.is_short_of_time()
 }
 
 impl Publishing {
@@ -138,7 +138,7 @@ impl Publishing {
         );
         let is_own = matches!(content, Content::Own(..));
         self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
-        let clock = cx.net.stride.stretch(clock);
+        let clock = cx.net.budget.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
         cx.ticks.by(cx.net.now);
         Ok(())
@@ -207,7 +207,7 @@ impl Publishing {
         let is_excused = !replica.clock().uncertainty(net.now).is_zero()
             || block.proof.as_ref().is_some_and(|it| it.statement.attempt > 0)
             || self.publisher.longest_wait(net.now) < net.duration(timeouts::RETRY_HUBS)
-            || net.is_sluggish()
+            || net.budget.is_sluggish()
             || spread.gossip().ingress.has_slow_hubs
             || spread.flood_guard().has_just_begun(replica.ledger())
             || spread.gossip().ingress.needs_trees;
@@ -259,7 +259,7 @@ impl Publishing {
         let mut expiry = self.call_expiry(cx, spread, replica.ledger().head);
         self.publisher.expire(&mut cx.net, expiry);
         // A peer that is short of time signs seldom and seals slowly, so a backlog would use up the deadline.
-        if cx.net.cpu_lag.is_felt() && self.publisher.has_backlog() {
+        if cx.net.budget.is_short_of_time() && self.publisher.has_backlog() {
             let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
             self.publisher.refuse_older(&mut cx.net, age);
         }
@@ -294,8 +294,8 @@ impl Publishing {
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
         // Its own slack shows a change first, but may be that of its machine alone.
-        let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
-        let slack = net.slack().clamp(net.slack.usual, most);
+        let most = net.budget.usual_slack() * if net.budget.is_world_slow() { 4 } else { 1 };
+        let slack = net.budget.slack().clamp(net.budget.usual_slack(), most);
         let slack = slack + net.relay_delay / 3;
         let voters = net.witnesses().filter(|link| link.alive);
         let pace = Pace {
@@ -305,7 +305,7 @@ impl Publishing {
             bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
             most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
         };
-        net.stride.review(clock.read(net.now).0, pace);
+        net.budget.review_interval(clock.read(net.now).0, pace);
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -367,17 +367,17 @@ impl Publishing {
             && replica.clock().read(net.now + far_lead).0 <= links.open_elsewhere();
         let lead = if is_far { far_lead } else { lead };
         let grace = if ingress.is_in_use() { params::cutoff(net.round) / 2 } else { net.round / 4 };
-        let stride = net.stride.rounds();
-        let grace = (256.0 * grace.div_duration_f64(net.round * stride as u32)) as u8;
-        let mut clock = net.stride.stretch(replica.clock().read(net.now + lead));
+        let stride = net.budget.stride();
+        let grace = (256.0 * grace.div_duration_f64(net.budget.interval())) as u8;
+        let mut clock = net.budget.stretch(replica.clock().read(net.now + lead));
         // Seats wait a stable age after they have opened a round, even if it has ended by then.
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
         // Nor does one with a backlog, which fills its parcels anyway.
-        let may_save = net.slack.is_general(net.round) && !self.publisher.has_backlog();
-        let pause = net.cpu_lag.turns(4) * may_save.into();
+        let may_save = net.budget.is_world_slow() && !self.publisher.has_backlog();
+        let pause = net.budget.turns(4) * may_save.into();
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.stamped) >= pause

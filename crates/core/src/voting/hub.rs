@@ -32,8 +32,7 @@ impl Voting {
         let net = &cx.net;
         if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
             self.resigned_until = net.now;
-        } else if net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
-            && net.most_have_time()
+        } else if net.budget.turns(2) > net.duration(timeouts::HUB_TOO_SLOW) && net.most_have_time()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
@@ -54,7 +53,11 @@ impl Voting {
         let is_silent =
             self.awaits_in_vain(cx, replica, has_submitted) || self.is_left_behind(cx, replica);
         let (_, clock, window) = replica.split();
-        if is_silent && !net.is_sluggish() && !net.is_swamped() && self.exchange.hubs.on_silence() {
+        if is_silent
+            && !net.budget.is_sluggish()
+            && !net.is_swamped()
+            && self.exchange.hubs.on_silence()
+        {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
             let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
@@ -211,7 +214,7 @@ impl Voting {
         let (ledger, clock, window) = replica.split();
         let net = &mut cx.net;
         let hubs = &self.exchange.hubs;
-        let (current, stride) = (clock.read(net.now).0, net.stride.rounds());
+        let (current, stride) = (clock.read(net.now).0, net.budget.stride());
         if current <= self.busy_round + BUSY_ROUNDS * stride
             && current.0.is_multiple_of(stride)
             && let Some(open) = window.open_mut(current)
@@ -289,7 +292,7 @@ impl Voting {
     ) {
         let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let (now, window) = (cx.net.now, replica.split().2);
-        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
+        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.budget.slack();
         for open in
             window.rounds_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {
