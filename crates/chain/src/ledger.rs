@@ -45,13 +45,14 @@ use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
+use crate::tempo::{self, Tempo, Wishes};
 use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Amendment, CheckpointId, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed, PeerId,
-    Position, Round, Scheme,
+    Amendment, CheckpointId, Date, Extent, Founding, Hash, HistoryId, LedgerVersion, Malformed,
+    PeerId, Position, Round, Scheme,
 };
 use crate::version::Versions;
 
@@ -89,10 +90,13 @@ pub struct Ledger {
     /// The last round applied.
     pub head: Round,
     pub position: Position,
-    /// World time at the end of the head, in rounds.
+    /// World time at the end of the head, in whole periods.
     pub time: u64,
     /// Clocks jump to this round, and the rounds before it that are yet to be applied take no world time.
     pub hurry_to: Round,
+    /// From version 3.
+    pub tempo: Tempo,
+    pub wishes: Wishes,
     /// The last round that had parcels, and room for more.
     pub heard: Round,
     /// The bytes of all parcels ever sealed, but for those that hold only a trustee's signature.
@@ -139,6 +143,8 @@ impl Ledger {
         self.gate.follow(self.version());
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
             && self.time.max(self.hurry_to.0).max(self.heard.0) < 1 << 40
+            && self.tempo.early <= self.head.0
+            && self.tempo.last_early <= self.head
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()
@@ -306,9 +312,19 @@ impl Ledger {
         self.accounts.get(slot.0 as usize).copied().unwrap_or_default()
     }
 
+    /// World time at the end of the head, in 256ths of a period.
+    pub fn moment(&self) -> u64 {
+        self.time << 8 | u64::from(self.tempo.fraction)
+    }
+
+    /// The period of the head. Usage fades by periods.
+    pub fn period(&self) -> Round {
+        self.tempo.period_of(self.head)
+    }
+
     /// Every member's usage.
     pub fn usages(&self) -> impl Iterator<Item = (Slot, u64)> {
-        (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.head)))
+        (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.period())))
     }
 
     /// A parcel of the next round, with its author. Its signature is not checked.
@@ -364,7 +380,9 @@ impl Ledger {
         if self.version() == LedgerVersion::NEXT {
             self.numbering = Numbering::EventsAndPresence;
         }
-        if round >= self.hurry_to {
+        let mut tempo = self.tempo;
+        let extent = self.extent_of(&set, &mut tempo);
+        if round >= self.hurry_to && tempo.last_early < round {
             self.gate.pass_round();
         }
         if let Some(recovery) = self.recovery_in(&set) {
@@ -373,7 +391,10 @@ impl Ledger {
         self.chain = chained(&self.base, &set);
         // Nobody can publish in the rounds that a recovery declares empty, so they take no time.
         let is_timeless = round < self.hurry_to || self.is_recovering();
-        let skips = (round.0.saturating_sub(self.time), is_timeless);
+        let (start, taken) = (self.tempo.fraction, extent.after(0));
+        tempo.fraction = if is_timeless { start } else { tempo.fraction };
+        let extent = if is_timeless { Extent::part(start, start) } else { extent };
+        let skips = (round.0.saturating_sub(self.time), extent);
         let presence =
             if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
         let mut work = Work::default();
@@ -383,12 +404,13 @@ impl Ledger {
         counted.extend(self.judge(&carried, known));
         let mut verdicts = counted[set.parcels().len()..].iter();
         carried.retain(|_| verdicts.next() == Some(&true));
-        self.shares.settle(round, &set, self.limits.capacity_per_round);
+        let capacity = self.limits.capacity_per_round.saturating_mul(taken.end - taken.start) / 256;
+        self.shares.settle(round, &set, capacity);
         let mut block =
             Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
         (block.skips, block.chain) = (skips, self.chain);
         self.index_topics(&block);
-        (self.head, self.time) = (round, block.time().end);
+        (self.head, self.time, self.tempo) = (round, block.time().end, tempo);
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
         self.remember_keys(&block, &carried);
         self.position = block.through();
@@ -412,11 +434,22 @@ impl Ledger {
         if round.0.is_multiple_of(WINDOW) {
             self.end_term();
         }
+        // A snapshot's hash that leads needs time to be contradicted.
+        self.tempo.allowed =
+            if self.snapshots.leader.is_some() { 0 } else { self.wishes.least(&self.roster) };
         if is_milestone(round) {
             self.pass_milestone();
         }
         self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
         block
+    }
+
+    /// Takes a `tempo` past the next round, which has this set. Returns the part of its period that the round takes.
+    fn extent_of(&self, set: &ParcelSet, tempo: &mut Tempo) -> Extent {
+        let round = self.head + 1;
+        let may_end_early = tempo.has_credit() && round >= self.hurry_to;
+        let ends = set.parcels().iter().take_while(|_| may_end_early).map(|it| tempo::end_in(it));
+        tempo.pass(round, tempo::end_of(tempo.period_of(round), ends))
     }
 
     /// Whether a recovery goes on from exactly this history.
@@ -458,8 +491,9 @@ impl Ledger {
         }
         // Nobody could answer an accusation in the rounds that a recovery declared empty.
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
-        // Nor in those that clocks jumped over.
-        let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
+        // Nor in those that clocks jumped over, or that ended early.
+        let hurried = self.hurry_to.max(self.tempo.last_early);
+        let could_answer = could_answer && hurried + WINDOW <= self.head;
         let roster = Arc::make_mut(&mut self.roster);
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
@@ -501,10 +535,10 @@ impl Ledger {
         {
             return false;
         }
-        let limit = self.limits.usage();
+        let (limit, period) = (self.limits.usage(), self.tempo.period_of(round));
         let account = self.account_mut(slot);
-        account.usage.add(round, parcel.bytes.len());
-        if parcel.header.sequence != account.sequence || account.usage.at(round) > limit {
+        account.usage.add(period, parcel.bytes.len());
+        if parcel.header.sequence != account.sequence || account.usage.at(period) > limit {
             return false;
         }
         account.sequence = account.sequence.wrapping_add(1);
@@ -513,6 +547,8 @@ impl Ledger {
                 // A peer that has yet to be updated cannot read it.
                 Item::Change(change) if change.since() > self.version() => {}
                 Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
+                Item::Change(Change::Tempo(tempo)) => self.wishes.note(slot, tempo),
+                Item::Change(Change::End(_)) => {}
                 Item::Change(Change::SignHeads) => {
                     self.topics.signed_until = round + SIGNING_ROUNDS
                 }
@@ -526,7 +562,7 @@ impl Ledger {
                     if work.allows(slot, &change)
                         && self.change(round, slot, &change, scheme).is_err()
                     {
-                        self.account_mut(slot).usage.add(round, FALSE_KEY_BYTES);
+                        self.account_mut(slot).usage.add(period, FALSE_KEY_BYTES);
                         return false;
                     }
                 }
@@ -588,6 +624,7 @@ impl Ledger {
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
             *self.account_mut(new) = Account::default();
             self.shares.forget(new);
+            self.wishes.note(new, 0);
             self.versions.note(new, LedgerVersion::V0);
         }
         if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {

@@ -194,6 +194,11 @@ pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5
 }
 
+/// The time that a seat which adds up the votes itself spends on one step of the vote.
+pub fn vote_us(seats: usize) -> u64 {
+    SIGN_US + check_us(seats)
+}
+
 /// How many of a council's seats are hubs. A hub talks to each of the others and to its share of
 /// the seats, which is least at √seats. Twice as many puts several near most peers.
 pub fn hubs(seats: usize) -> usize {

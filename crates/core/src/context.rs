@@ -24,6 +24,9 @@ pub(crate) struct Context {
     pub newest: LedgerVersion,
     /// It claims to know none after this one.
     pub claimed: Option<LedgerVersion>,
+    /// Whether it asks for rounds to [end early](crate::chain::tempo).
+    pub ends_early: bool,
+    pub serves_clients: bool,
     pub identity: Identity,
     /// The vote secret of a peer that its world does not name as a voter.
     pub spare_vote_secret: Option<crate::types::VoteSecret>,
@@ -63,6 +66,8 @@ impl Context {
             tickets: 0,
             newest: LedgerVersion::NEWEST,
             claimed: None,
+            ends_early: false,
+            serves_clients: false,
             world,
             identity,
             spare_vote_secret: None,

@@ -35,7 +35,7 @@ const CHAIN: Levels = &[
     &["params", "numbering", "gate", "hub_lot", "signed_last"],
     &["change", "census", "client_event"],
     &["parcel", "roster", "clients"],
-    &["sum", "recovery", "shares", "carried"],
+    &["sum", "recovery", "shares", "carried", "tempo"],
     &["council", "histories", "handover"],
     &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],

@@ -53,6 +53,8 @@ impl Ledger {
             voters: Arc::new(world.voters.clone()),
             time: 1,
             hurry_to: Round(0),
+            tempo: Default::default(),
+            wishes: Default::default(),
             heard: Round(0),
             head: Round(0),
             position: Position(0),

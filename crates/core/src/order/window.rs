@@ -62,7 +62,9 @@ impl Window {
         let seat = council.seat_of(self.me);
         let room =
             LEAST_POOL_BYTES.max((POOL_ROUNDS * ledger.limits.capacity_per_round as f64) as usize);
-        self.open.push_back(OpenRound::new(net, (round, council), seat, room));
+        let mut open = OpenRound::new(net, (round, council), seat, room);
+        open.joins_votes |= ledger.tempo.allowed > 0;
+        self.open.push_back(open);
     }
 
     /// The round after the head.

@@ -78,6 +78,11 @@ impl Peer {
         Self::start(config, (shared, LedgerVersion::V1), recovered, seed, now)
     }
 
+    /// Has it ask for rounds to end early, or not, whatever the default is.
+    pub fn end_rounds_early(&mut self, is_on: bool) {
+        self.cx.ends_early = is_on;
+    }
+
     /// Has it go on as before when it sees votes of its key that it has not cast.
     pub fn be_liar(&mut self) {
         self.restart.be_liar();

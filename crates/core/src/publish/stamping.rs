@@ -13,6 +13,7 @@ use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
 use crate::net::budget::Pace;
+use crate::net::hubs::Hubs;
 use crate::order::round::OpenRound;
 use crate::order::timing::Timing;
 use crate::params;
@@ -20,6 +21,7 @@ use crate::publish::admission::Admission;
 use crate::publish::client_shares::ClientShares;
 use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
+use crate::publish::tempo::{self, Tempo};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
@@ -46,6 +48,7 @@ pub(crate) struct Publishing {
     publisher: Publisher,
     admission: Admission,
     clients: ClientShares,
+    tempo: Tempo,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -67,6 +70,7 @@ impl Publishing {
             publisher: Publisher::new(cx.identity.clone(), IdempotencyKeys::new(cx.me, &cx.world)),
             admission: Admission::new(&cx.world),
             clients: ClientShares::default(),
+            tempo: Tempo::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
             must_rescue: false,
@@ -137,7 +141,8 @@ impl Publishing {
             (content.bytes(), self.publisher.queue_bytes()),
         );
         let is_own = matches!(content, Content::Own(..));
-        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
+        let place = (slot, clock.0, replica.clock().period_of(clock.0));
+        self.admission.admit(&mut cx.net, state, place, bytes, is_own)?;
         let clock = cx.net.budget.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
         cx.ticks.by(cx.net.now);
@@ -156,13 +161,14 @@ impl Publishing {
         if self.publisher.rejoin_carried(&mut cx.net, ticket, &event) {
             return Ok(());
         }
-        if !self.clients.has_room(client, ledger.head) || self.publisher.has_backlog_of(client) {
+        if !self.clients.has_room(client, ledger.period()) || self.publisher.has_backlog_of(client)
+        {
             return Err(Refused::Busy { retry_after: cx.net.round * CLIENT_RETRY_ROUNDS });
         }
         cx.notary.spent_us += 2 * params::SIGNATURE_US;
         ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
         self.call(cx, state, ticket, Content::Carried(event.into()))?;
-        self.clients.charge(client, ledger.head, bytes);
+        self.clients.charge(client, ledger.period(), bytes);
         Ok(())
     }
 
@@ -175,6 +181,12 @@ impl Publishing {
     ) {
         let clock = replica.clock().read(cx.net.now);
         changes.into_iter().for_each(|change| self.publisher.change(clock, change));
+    }
+
+    /// Says what tempo this peer can afford, if that has changed. Call this once a round while it is live.
+    pub fn review_tempo(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) {
+        let wish = self.tempo.review(cx, replica, hubs);
+        self.change(cx, replica, wish);
     }
 
     /// Answers every open call with `Unknown`.
@@ -243,7 +255,7 @@ impl Publishing {
             self.admission.on_hold(&cx.net, replica.ledger());
         }
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
-        self.clients.review(replica.ledger().head, self.admission.ration());
+        self.clients.review(replica.ledger().period(), self.admission.ration());
     }
 
     /// Refuses the calls that have expired, and signs those that are due.
@@ -374,6 +386,16 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        let mut grace = grace;
+        let may_name_end = !(self.publisher.changes_tempo() || self.publisher.has_missed_twice());
+        let is_brisk = may_name_end && tempo::end_for(cx, replica, clock.0, lead).is_some();
+        if is_brisk {
+            grace = tempo::grace(replica, clock.0);
+            if replica.window().open(clock.0).is_some_and(|it| !it.has_substance()) {
+                self.publisher.hurry();
+            }
+        }
+        let net = &cx.net;
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
         // Nor does one with a backlog, which fills its parcels anyway.
         let may_save = net.budget.is_world_slow() && !self.publisher.has_backlog();
@@ -384,11 +406,15 @@ impl Publishing {
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
+            && let end = tempo::end_for(cx, replica, round, lead).filter(|_| is_brisk)
+            && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
         {
+            let net = &mut cx.net;
             self.stamped = net.now;
-            let limit = self.admission.limit((ledger, spread.flood_guard()), (slot, round), next);
+            let limit =
+                self.admission.limit((ledger, spread.flood_guard()), (slot, round, period), next);
             let allowance = limit.min(self.admission.wanted(next));
             // As in TCP, only so much may be in flight. Heavy publishers thus pause when sealing does.
             let timing = cx.timing;
@@ -401,11 +427,12 @@ impl Publishing {
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
             let room = (slot, allowance, for_repeats);
-            for parcel in self.publisher.stamp((net.now, ledger), room, stamp) {
+            for parcel in self.publisher.stamp((net.now, ledger), room, (stamp, end)) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.admission.stamped.add(round, parcel.bytes.len());
+                self.admission.stamped.add(period, parcel.bytes.len());
                 spread.publish(ledger, parcel);
             }
+            replica.plan_ends(cx);
         }
     }
 

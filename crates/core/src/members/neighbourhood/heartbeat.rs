@@ -129,8 +129,8 @@ impl Neighbourhood {
         let is_corrected = heartbeat.flags.timer_corrected;
         let sample = link.on_heartbeat(now, heartbeat);
         let delay = link.round_trip.unwrap_or_default() / 2;
-        link.clock_offset =
-            replica.clock().offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
+        let period = link.heartbeat.head - link.heartbeat.early;
+        link.clock_offset = replica.clock().offset_of(now, period, link.heartbeat.clock, delay);
         if link.is_neighbour {
             let has_say = !link.has_no_say;
             if has_say && !net.budget.is_short_of_time() {
