@@ -9,6 +9,7 @@ use crate::net::Net;
 use crate::net::rate_limit::RateLimits;
 use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
+use crate::stages::Stopwatch;
 use crate::store::record::Record;
 use crate::timeouts;
 use crate::types::{Identity, LedgerVersion, PeerId, Round, Ticket, Time, World};
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub notary: Notary,
     pub ticks: Ticks,
     pub progress: Progress,
+    pub stopwatch: Stopwatch,
     tickets: u64,
 }
 
@@ -60,6 +62,7 @@ impl Context {
             notary: Notary::new(world.id(), shared.scheme),
             ticks: Ticks { next: now, last: now, next_upkeep: now, busy_until: now },
             progress: Progress { started: now, last: now, advanced: None },
+            stopwatch: Stopwatch::default(),
             tickets: 0,
             newest: LedgerVersion::NEWEST,
             claimed: None,

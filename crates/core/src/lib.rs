@@ -33,7 +33,7 @@
 //!
 //! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
-//!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
+//!    vote. This is attempt 0, which has no proposer (`order/round/prevote.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
@@ -179,7 +179,7 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
 pub use peer::tentative::Tentative;
-pub use stages::{Histogram, Role, Stage, Stages, Wait};
+pub use stages::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;

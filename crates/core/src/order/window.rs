@@ -177,14 +177,14 @@ impl Window {
     /// Whether a round is in a lull: nothing has happened in its batch or, if its council
     /// [joins votes](OpenRound::joins_votes), in the rest of that.
     pub fn is_quiet(&self, round: Round) -> bool {
-        let joins_votes = self.open(round).is_some_and(|it| it.joins_votes);
+        let joins_votes = self.open(round).is_some_and(|it| it.joins_votes());
         let first = if joins_votes { round } else { *batch_of(round).start() };
         first > self.head && !self.batch_from(first).any(OpenRound::has_substance)
     }
 
     /// The round with whose vote an empty one rides, if there is one yet.
     pub fn carrier(&self, round: Round) -> Option<&OpenRound> {
-        let rest = self.open(round).filter(|it| it.joins_votes).map(|_| self.batch_from(round));
+        let rest = self.open(round).filter(|it| it.joins_votes()).map(|_| self.batch_from(round));
         rest?.find(|it| it.has_substance()).filter(|it| it.round > round)
     }
 
@@ -197,7 +197,7 @@ impl Window {
                 .flat_map(|seat| seat.voter().votes())
                 .any(|vote| vote.2 != ParcelSet::EMPTY)
         };
-        let mut batch = self.batch_from(self.head + 1).take_while(|it| it.joins_votes);
+        let mut batch = self.batch_from(self.head + 1).take_while(|it| it.joins_votes());
         batch.find(has_events).map_or(self.head + 1, |it| it.round)
     }
 

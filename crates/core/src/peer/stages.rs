@@ -10,7 +10,7 @@ const TURNS_PER_ROUND: u32 = 6;
 impl Peer {
     /// Where its rounds' time has gone since it started.
     pub fn stages(&self) -> &Stages {
-        &self.stopwatch.stages
+        &self.cx.stopwatch.stages
     }
 
     /// Call this as the next round is applied with this set.
@@ -42,6 +42,6 @@ impl Peer {
             margin: net.round * 3 / 2,
             own_lag: net.cpu_lag.turns(TURNS_PER_ROUND),
         };
-        self.stopwatch.on_applied(net.now, lap);
+        self.cx.stopwatch.on_applied(net.now, lap);
     }
 }

@@ -292,7 +292,7 @@ impl Publishing {
         let ended = window.next_awaited().and_then(|it| it.ended);
         let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
-        let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
+        let may_stride = window.next().joins_votes() && !spread.flood_guard().is_throttled(ledger);
         // Its own slack shows a change first, but may be that of its machine alone.
         let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
         let slack = net.slack().clamp(net.slack.usual, most);

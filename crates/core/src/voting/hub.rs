@@ -58,7 +58,7 @@ impl Voting {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
             let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
-            window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
+            window.rounds_mut().filter(|it| it.round <= last).for_each(OpenRound::strand);
         }
     }
 
@@ -93,7 +93,7 @@ impl Voting {
     fn is_left_behind(&self, cx: &Context, replica: &Replica) -> bool {
         let (net, window) = (&cx.net, replica.window());
         if net.now.since(self.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
-            || !window.next().joins_votes
+            || !window.next().joins_votes()
         {
             return false;
         }

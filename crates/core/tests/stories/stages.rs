@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use murmuration_core::wire::Frame;
-use murmuration_core::{Role, Stage, Stages, Wait};
+use murmuration_core::{Role, RoundState, Source, Stage, Stages, Wait};
 
 use crate::village::Village;
 
@@ -25,13 +25,15 @@ fn a_healthy_round_passes_its_stages_in_order_and_waits_for_nothing() {
         village.run(3.0);
         let hub = (0..66).find(|&it| village.with(it, |peer, _| peer.collects())).unwrap();
         assert!(village.accepts(hub, "timed"));
-        let Stages { times_ms, waits } = stages(&mut village, hub);
+        let Stages { times_ms, waits, states, prevotes } = stages(&mut village, hub);
         let ms = |stage| *times_ms[&Role::Hub][&stage].last_key_value().unwrap().0;
         let steps =
             [Cutoff, Draft, Prevote, Certificate, Precommit, Proof, Applied, Synced].map(ms);
         assert!(steps.is_sorted() && steps[0] + 100 < steps[7], "{steps:?}");
         assert!(ms(CallToAnswer).abs_diff(ms(CallToRoundEnd) + ms(Synced)) < 20, "{times_ms:?}");
         assert_eq!(Vec::from_iter(waits[&Role::Hub].keys()), [&Wait::Nothing]);
+        assert!(prevotes[&Source::Draft] > 0 && prevotes.keys().all(|&it| it <= Source::Ride));
+        assert!(states[&RoundState::Prevoted] > 0 && !states.contains_key(&RoundState::Choosing));
     }
 }
 

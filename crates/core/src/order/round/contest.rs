@@ -74,21 +74,14 @@ impl OpenRound {
         (suggestion::may_list(names) && !self.pool.is_censored_by(set)).then(|| set.clone())
     }
 
-    /// Has its seat prevote that set in attempt 1 if it is time, and says whether it did.
-    pub(super) fn prevote_redraft(&mut self, net: &Net) -> bool {
+    /// That set, if it is time for its seat to prevote it in attempt 1.
+    pub(super) fn due_redraft(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
         let is_due = self.seat.as_ref().map(Seat::voter).is_some_and(|it| match it.attempt() {
             0 => self.is_hopeless && !it.has_precommitted(),
             1 => it.is_undecided(),
             _ => false,
         });
-        let set = is_due.then(|| self.redrafted(net)).flatten();
-        let Some((seat, set)) = self.seat.as_mut().zip(set) else { return false };
-        if seat.voter().attempt() == 0 {
-            seat.go_ahead(set);
-        } else {
-            seat.prevote_set(set);
-        }
-        true
+        is_due.then(|| self.redrafted(net)).flatten()
     }
 
     /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
