@@ -46,10 +46,10 @@ impl Voting {
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
         // A hub that has fallen silent has no queue, and will tell of no split.
         let may_queue =
-            net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
+            net.has_hubs && (net.budget.is_sluggish() || !self.exchange.hubs.are_falling_silent());
         let may_queue = may_queue || net.has_slow_relay();
         let has_room = net.backlog() < SPARE_BACKLOG
-            && !(net.is_swamped() || net.is_sluggish() || net.cpu_lag.is_felt());
+            && !(net.is_swamped() || net.budget.is_sluggish() || net.budget.is_short_of_time());
         let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
@@ -66,7 +66,7 @@ impl Voting {
             let is_queued = may_queue
                 && self.latest_certified[step] <= round
                 && net.now.since(self.certified) < patience;
-            let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
+            let times = QUEUED_PATIENCE[usize::from(net.budget.is_sluggish())];
             let patience = if is_queued { patience * times } else { patience };
             let due = |cast, resends, seat| Ballot { round, span: Span::ONE, seat, cast, resends };
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));

@@ -72,7 +72,7 @@ impl Voting {
         let (ledger, clock, window) = replica.split();
         // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
         // does so, the window fills, and the world's clock waits.
-        let most = ROUNDS_BEGUN_PER_TICK * cx.net.rounds_per_turn();
+        let most = ROUNDS_BEGUN_PER_TICK * cx.net.budget.rounds_per_turn();
         let mut room = if cx.net.backlog() < ANSWER_BACKLOG { most } else { 0 };
         let mut riders = Vec::new();
         for round in (ledger.head.0 + 1..=outlook.last_active.0).map(Round) {
@@ -153,11 +153,11 @@ impl Voting {
             it.has_substance() || it.ended.is_some() || it.certificates().next().is_some()
         };
         // A hub that answers may be waiting for reports, and a vote for this seat's own pool would split the seats.
-        let for_reports = net.duration(timeouts::LATE_REPORTS) + net.round + 2 * net.slack();
+        let for_reports = net.duration(timeouts::LATE_REPORTS) + net.round + 2 * net.budget.slack();
         let hubs = &self.exchange.hubs;
         Outlook {
             current,
-            last_active: last(is_known).max(current + net.stride.rounds() + 1).min(window.last()),
+            last_active: last(is_known).max(current + net.budget.stride() + 1).min(window.last()),
             first: window.next_awaited().map_or(ledger.head + 1, |it| it.round),
             passed: match abstains {
                 true => window.last(),
@@ -228,8 +228,8 @@ impl Outlook {
         let patience = spread.gossip().tree.patience(net).filter(|_| self.trusts_hubs);
         let pushed_by = patience.map(|it| clock.end_of(round) + cx.timing.farthest + it);
         // A peer that is short of time has long waits, and its parent is done with a round that is sealed.
-        open.pool.awaits_parent = round <= self.current + net.stride.rounds()
-            && !(open.proof.is_some() && net.cpu_lag.is_felt())
+        open.pool.awaits_parent = round <= self.current + net.budget.stride()
+            && !(open.proof.is_some() && net.budget.is_short_of_time())
             && pushed_by.is_some_and(|then| net.now < then);
         if round <= self.current && ledger.term(round).council.has_ingress() {
             open.settle(spread.flood_guard().is_a_surprise(ledger));
