@@ -447,7 +447,7 @@ impl Ledger {
     /// Takes a `tempo` past the next round, which has this set. Returns the part of its period that the round takes.
     fn extent_of(&self, set: &ParcelSet, tempo: &mut Tempo) -> Extent {
         let round = self.head + 1;
-        let may_end_early = tempo.has_credit() && round >= self.hurry_to;
+        let may_end_early = tempo.credit() > 0 && round >= self.hurry_to;
         let ends = set.parcels().iter().take_while(|_| may_end_early).map(|it| tempo::end_in(it));
         tempo.pass(round, tempo::end_of(tempo.period_of(round), ends))
     }

@@ -44,16 +44,16 @@ impl Tempo {
         round - self.early + u64::from(self.early > 0 && round <= self.last_early)
     }
 
-    /// Whether the next round may end early.
-    pub fn has_credit(&self) -> bool {
-        self.credit > 0
+    /// How many more rounds may end early in the period under way.
+    pub fn credit(&self) -> u8 {
+        self.credit
     }
 
     /// Takes the next round, whose parcels have this [`end_of`]. Returns the part of its period that it takes.
     pub fn pass(&mut self, round: Round, end: Option<End>) -> Extent {
         let (start, period) = (self.fraction, self.period_of(round));
         // An end in an earlier period counts too. World time is then ahead, and waits for the clocks.
-        match end.map(|it| it.since_start_of(period)).filter(|&it| it < 256 && self.has_credit()) {
+        match end.map(|it| it.since_start_of(period)).filter(|&it| it < 256 && self.credit > 0) {
             Some(end) => {
                 self.fraction = end.max(start.into()) as u8;
                 (self.credit, self.early, self.last_early) =

@@ -62,9 +62,8 @@ impl Window {
         let seat = council.seat_of(self.me);
         let room =
             LEAST_POOL_BYTES.max((POOL_ROUNDS * ledger.limits.capacity_per_round as f64) as usize);
-        let mut open = OpenRound::new(net, (round, council), seat, room);
-        open.joins_votes |= ledger.tempo.allowed > 0;
-        self.open.push_back(open);
+        let open = OpenRound::new(net, (round, council), seat, room);
+        self.open.push_back(open.with_tempo(ledger.tempo.allowed > 0));
     }
 
     /// The round after the head.

@@ -13,7 +13,6 @@ use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
 use crate::net::budget::Pace;
-use crate::net::hubs::Hubs;
 use crate::order::round::OpenRound;
 use crate::order::timing::Timing;
 use crate::params;
@@ -184,8 +183,8 @@ impl Publishing {
     }
 
     /// Says what tempo this peer can afford, if that has changed. Call this once a round while it is live.
-    pub fn review_tempo(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) {
-        let wish = self.tempo.review(cx, replica, hubs);
+    pub fn review_tempo(&mut self, cx: &Context, replica: &Replica, is_relayed: bool) {
+        let wish = self.tempo.review(cx, replica, is_relayed);
         self.change(cx, replica, wish);
     }
 
@@ -386,14 +385,12 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
-        let mut grace = grace;
         let may_name_end = !(self.publisher.changes_tempo() || self.publisher.has_missed_twice());
-        let is_brisk = may_name_end && tempo::end_for(cx, replica, clock.0, lead).is_some();
-        if is_brisk {
-            grace = tempo::grace(replica, clock.0);
-            if replica.window().open(clock.0).is_some_and(|it| !it.has_substance()) {
-                self.publisher.hurry();
-            }
+        let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
+        let haste = tempo::haste(cx, replica, (lead, may_name_end), (bytes, self.stamped));
+        let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
+        if haste.is_some_and(|it| it.is_due) {
+            self.publisher.hurry();
         }
         let net = &cx.net;
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
@@ -406,7 +403,7 @@ impl Publishing {
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
-            && let end = tempo::end_for(cx, replica, round, lead).filter(|_| is_brisk)
+            && let end = haste.and_then(|it| it.end_of(cx, replica, round))
             && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
@@ -443,7 +440,7 @@ impl Publishing {
             && let end = Time(replica.clock().end_of(round).0.saturating_sub(lead))
             && end > cx.net.now
         {
-            cx.ticks.by(end);
+            cx.ticks.by(tempo::signing_time(cx, replica, end));
         }
     }
 }

@@ -7,10 +7,12 @@
 use std::time::Duration;
 
 use crate::chain::change::{Change, End};
+use crate::chain::ledger::Ledger;
 use crate::chain::tempo::FASTEST;
 use crate::context::Context;
-use crate::net::hubs::{Hubs, SUM_BYTES};
+use crate::net::hubs::{LENIENCE, rounds_on_line};
 use crate::net::link::Link;
+use crate::net::uplink::unpack_rate;
 use crate::params::{self, FULL_MESH, WINDOW};
 use crate::replica::Replica;
 use crate::timeouts;
@@ -22,9 +24,8 @@ pub(crate) const ENDS_EARLY: bool = true;
 
 /// Rounds are no shorter than this on average, since each takes three syncs.
 const LEAST_INTERVAL: Duration = Duration::from_micros(12_500);
-/// A round's votes may take this share of a processor, and this of an uplink. Guesses that leave room for a game.
+/// Rounds may take this share of a processor. With half, peers that shared theirs with a game fell short of time.
 const PROCESSOR_SHARE: f64 = 0.4;
-const UPLINK_SHARE: f64 = 1.0 / 3.0;
 /// What a round costs the processor for each other seat: six packets, and adding or checking three signatures.
 const SEAT_COST: Duration = Duration::from_micros(160);
 /// Beyond this part of a period, a path leaves no time for an early end.
@@ -35,7 +36,7 @@ const FASTEST_FOR_CLIENTS: u8 = 3;
 const MOST_UNSEALED: u64 = WINDOW / 4;
 /// Nor while a link's head is this far behind. That is a period's rounds, and those that are on their way to it.
 const MOST_LAG: u64 = FASTEST as u64 + 1 + params::QUIET_BATCH;
-/// Half of what seats allow for clocks and timers.
+/// What waits for a round's end is signed this long before it, or as long after if the timer is late.
 const GRACE: Duration = Duration::from_millis(2);
 /// The pause before a faster tempo is asked for doubles with each fall, up to this many times.
 const MOST_DOUBLINGS: u32 = 7;
@@ -51,16 +52,21 @@ pub(crate) struct Tempo {
 }
 
 impl Tempo {
-    /// The tempo to ask for, if the ledger has another. Call this once a period, while the peer is live.
-    pub fn review(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) -> Option<Change> {
+    /// The tempo to ask for, if the ledger has another. Call this once a period, while the peer is live. One that
+    /// `is_relayed` cannot tell what its relay's line would bear.
+    pub fn review(&mut self, cx: &Context, replica: &Replica, is_relayed: bool) -> Option<Change> {
         let (ledger, net) = (replica.ledger(), &cx.net);
         if !cx.ends_early || ledger.version() < LedgerVersion::V3 {
             return None;
         }
         let said = ledger.wishes.of(ledger.roster.find(cx.me)?.0);
         // Measurements wander, and each word wakes an idle world.
-        let (sure, borne) =
-            (affordable(cx, replica, hubs, 1.0), affordable(cx, replica, hubs, 1.5));
+        let most = match (is_relayed, net.budget.is_short_of_time()) {
+            (true, _) => 0,
+            (_, true) => said / 2,
+            _ => FASTEST,
+        };
+        let [sure, borne] = [1.0, LENIENCE].map(|it| affordable(cx, ledger, it).min(most));
         let (least, since) = self.could.unwrap_or((sure, net.now));
         self.could = (sure > said).then_some((least.min(sure), since));
         let pause = net.duration(timeouts::RAISE_TEMPO) * (1 << self.falls);
@@ -83,29 +89,23 @@ impl Tempo {
     }
 }
 
-/// The tempo that this peer can afford, if it is `lenient` by some factor.
-fn affordable(cx: &Context, replica: &Replica, hubs: &Hubs, lenient: f64) -> u8 {
-    let (ledger, net) = (replica.ledger(), &cx.net);
-    let is_alone = net.neighbours.is_empty();
-    let is_relayed = net.neighbours.iter().any(|&id| net[id].is_relayed);
-    if net.budget.is_short_of_time()
-        || net.has_slow_relay()
-        || is_relayed && !hubs.collects_for_itself(net, &ledger.term(ledger.head + 1).council)
-        || cx.timing.longest_path > net.round.mul_f64(LONGEST_PATH * lenient)
-    {
+/// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.
+fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
+    let (net, seats) = (&cx.net, ledger.term(ledger.head + 1).council.len());
+    if net.has_slow_relay() || cx.timing.longest_path > net.round.mul_f64(LONGEST_PATH * lenient) {
         return 0;
     }
-    let council = &ledger.term(ledger.head + 1).council;
-    let others = council.len() - 1;
-    let signatures = Duration::from_micros(2 * params::vote_us(council.len()));
-    let processor = (signatures + SEAT_COST * others as u32).div_f64(PROCESSOR_SHARE);
-    // Two votes, and about as much again for a parcel, to each seat or to one collector.
-    let copies = if hubs.collects_for_itself(net, council) { others } else { 1 };
-    let bytes = if is_alone { 0 } else { 3 * SUM_BYTES * copies };
-    let line = net.uplink.time_to_send(bytes).div_f64(UPLINK_SHARE * lenient);
-    let rounds = net.round.div_duration_f64(LEAST_INTERVAL.max(processor).max(line));
+    let work = Duration::from_micros(2 * params::vote_us(seats)) + SEAT_COST * (seats as u32 - 1);
+    let by_processor =
+        net.round.div_duration_f64(LEAST_INTERVAL.max(work.div_f64(PROCESSOR_SHARE)));
+    // One of a few slow lines has a faster one collect its votes.
+    let is_faster = |it: &&Link| unpack_rate(it.heartbeat.uplink) > 2.0 * net.uplink.bytes_per_s();
+    let has_help = 3 * net.witnesses().filter(is_faster).count() > 2 * net.witnesses().count();
+    let is_seated = ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some();
+    let own = rounds_on_line(net, seats);
+    let by_line = if !is_seated || (has_help && own < 3.0) { rounds_on_line(net, 2) } else { own };
     let most = if cx.serves_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
-    (rounds as u8).saturating_sub(1).min(most)
+    (by_processor.min(by_line * lenient) as u8).saturating_sub(1).min(most)
 }
 
 /// Whether every member and guest is heard and level, and the world keeps up. Otherwise rounds take whole periods,
@@ -127,31 +127,68 @@ fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
         && window.rounds().all(|it| !it.is_unhurried)
 }
 
-/// The end to name in a parcel of `round` that will have left the uplink after this `lead`. One that names none
-/// has the round last to the end of its period, and seats wait for it as long as they would with no tempo.
-pub(super) fn end_for(
-    cx: &Context,
-    replica: &Replica,
-    round: Round,
+/// How what waits is stamped in a world with a tempo.
+#[derive(Clone, Copy)]
+pub(super) struct Haste {
+    /// The time to stamp it for, and until which 256th of the period it may still go in the round before.
+    pub clock: (Round, u8),
+    pub grace: u8,
+    /// It should not wait for its round's end.
+    pub is_due: bool,
+    /// How long it takes to leave the uplink.
     lead: Duration,
-) -> Option<End> {
-    let (net, tempo, clock) = (&cx.net, replica.ledger().tempo, replica.clock());
-    let interval = net.round / (u32::from(tempo.allowed) + 1);
-    if tempo.allowed == 0 || lead > interval.max(2 * cx.timing.longest_path) {
-        return None;
-    }
-    let mut end = clock.end_of(round);
-    if !replica.window().open(round)?.has_substance() && is_calm(cx, replica, round) {
-        let heard = net.now + lead + cx.timing.longest_path;
-        end = end.min(heard.max(replica.last_busy_end(round) + interval));
-    }
-    Some(clock.name(end))
 }
 
-/// Until which 256th of the period what waits may still be signed for the round before `round`. Its timer was late.
-pub(super) fn grace(replica: &Replica, round: Round) -> u8 {
-    let (clock, ended) = (replica.clock(), replica.clock().end_of(round - 1));
-    let is_open = round > replica.ledger().head + 1;
-    let (then, fraction) = clock.read(ended + GRACE);
-    if is_open && then == round { fraction } else { 0 }
+/// The haste of what takes `lead` to leave, and may have been told to name no end. The last parcel was `signed` then.
+pub(super) fn haste(
+    cx: &Context,
+    replica: &Replica,
+    (lead, may_name_end): (Duration, bool),
+    (bytes, signed): (usize, Time),
+) -> Option<Haste> {
+    let (net, clock, window) = (&cx.net, replica.clock(), replica.window());
+    let (allowed, path) = (replica.ledger().tempo.allowed, cx.timing.longest_path);
+    let (interval, current) = (net.round / (u32::from(allowed) + 1), clock.read(net.now).0);
+    let is_unnamed = |round| window.open(round).is_some_and(|it| !it.has_substance());
+    // Seats wait for no copy that has to be asked for.
+    let lead = lead.max(net.backlog() + net.uplink.time_to_send(bytes * net.neighbours.len()));
+    if allowed == 0 || !may_name_end || lead > interval.max(3 * path) {
+        return None;
+    }
+    let (round, fraction) = clock.read(net.now + lead);
+    let is_paced = net.now.since(signed) >= interval;
+    if lead > GRACE + path / 4 {
+        // An end may be on its way here, and each round after that may last only a path's time.
+        let ahead = lead.div_duration_f64(path.max(interval)).ceil() as u64;
+        let round = (current + ahead).max(round + u64::from(is_unnamed(current)));
+        Some(Haste { clock: (round, fraction), grace: 0, is_due: true, lead })
+    } else {
+        let (then, grace) = clock.read(clock.end_of(round - 1) + GRACE);
+        let grace = if then == round && window.open(round - 1).is_some() { grace } else { 0 };
+        // What goes well before the round's end is the surer to arrive in time.
+        let is_due = is_unnamed(round) || is_paced || clock.end_of(round) <= net.now + GRACE;
+        Some(Haste { clock: (round, fraction), grace, is_due, lead })
+    }
+}
+
+impl Haste {
+    /// The end to name in a parcel of `round`. One that names none has the round last to the end of its period, and
+    /// seats wait for it as long as they would with no tempo.
+    pub fn end_of(self, cx: &Context, replica: &Replica, round: Round) -> Option<End> {
+        let (net, clock, open) = (&cx.net, replica.clock(), replica.window().open(round)?);
+        let (mut end, heard) = (clock.end_of(round), net.now + self.lead + cx.timing.longest_path);
+        if !open.has_substance() && is_calm(cx, replica, round) {
+            // The ends that are left share the rest of the period evenly.
+            let last = replica.last_busy_end(round);
+            let rest = end.since(last).min(net.round) / (u32::from(open.credit) + 1);
+            end = end.min(heard.max(last + rest));
+        }
+        Some(clock.name(end))
+    }
+}
+
+/// When to sign what waits for the `end` of its round.
+pub(super) fn signing_time(cx: &Context, replica: &Replica, end: Time) -> Time {
+    let early = Time(end.0.saturating_sub(GRACE.as_micros() as u64));
+    if replica.ledger().tempo.allowed > 0 && early > cx.net.now { early } else { end }
 }

@@ -26,7 +26,7 @@ impl Replica {
     pub fn plan_ends(&mut self, cx: &Context) {
         let (ledger, mut cuts) = (&self.ledger, Vec::new());
         let mut tempo = ledger.tempo;
-        let (is_brisk, has_credit) = (tempo.allowed > 0, tempo.has_credit());
+        let (is_brisk, has_credit) = (tempo.allowed > 0, tempo.credit() > 0);
         if tempo == Default::default() {
             return;
         }
@@ -37,6 +37,7 @@ impl Replica {
             let is_unhurried = end.is_none() && !parcels.is_empty();
             // The clock waits at the end of the last open round's period.
             let end = end.filter(|_| (ledger.hurry_to..last).contains(&open.round));
+            open.credit = tempo.credit();
             if !tempo.pass(open.round, end).ends_period() {
                 cuts.push((open.round, tempo.fraction));
             }
