@@ -119,7 +119,7 @@ impl Block {
     /// trusted, only a later round may say so.
     pub fn has_restarted_votes(&self) -> bool {
         let signers = self.proof.iter().flat_map(|it| it.signers.unpack(MAX_SEATS));
-        signers.flatten().any(|it| it.memory != Memory::Sure)
+        signers.flatten().any(|it| it.memory > Memory::Sure)
     }
 
     /// The round that it seals.

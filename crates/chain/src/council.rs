@@ -13,8 +13,8 @@ use crate::signed_last::SignedLast;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
-use crate::vote::{Memory, Thresholds};
+use crate::types::{Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::vote::{Memory, Step, Thresholds, Turnout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Council {
@@ -208,14 +208,14 @@ impl Council {
         &self.members[usize::from(seat)].1
     }
 
-    /// Whether these signers are a quorum. A seat counts once, with the best memory that it signed.
-    pub fn is_quorum<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> bool {
+    /// Counts some signers. A seat counts once, with the best memory that it signed.
+    pub fn turnout<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> Turnout {
         let mut best = vec![None; self.len()];
         for signer in signers {
             let known = &mut best[usize::from(signer.seat)];
             *known = Some(known.map_or(signer.memory, |it: Memory| it.min(signer.memory)));
         }
-        self.thresholds().is_quorum(best.into_iter().flatten())
+        best.into_iter().flatten().collect()
     }
 
     /// Whether a proof has doubtful or blank votes, which may be of seats that sealed its round before.
@@ -231,6 +231,18 @@ pub struct Term {
     /// The history when the council was fixed, a whole term before this one begins.
     pub anchor: Anchor,
     pub council: Arc<Council>,
+    /// The version of the ledger in its rounds. A ledger works this out, and does not store it.
+    #[serde(skip)]
+    pub version: LedgerVersion,
+}
+
+impl Term {
+    /// Whether a fast proof can seal its rounds.
+    pub fn has_fast_proofs(&self) -> bool {
+        self.version >= LedgerVersion::V3
+            && self.council.is_large()
+            && self.council.thresholds().fast_quorum() <= self.council.len()
+    }
 }
 
 /// What a sum shows about a round.
@@ -301,17 +313,22 @@ impl Notary {
             times: group[0].times,
         }));
         let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
-        self.spent_us += params::check_us(additions.sum());
+        let messages = signers.chunk_by(|a, b| a.memory == b.memory).count();
+        let is_fast = signers.first().is_some_and(|it| it.memory < Memory::Sure);
+        self.spent_us += params::check_us(additions.sum())
+            + params::FURTHER_MESSAGE_US * (messages as u64).saturating_sub(1) * u64::from(is_fast);
         self.scheme.verify_with(&sum.signature, &groups, self.own_votes.as_deref())
     }
 
     /// Whether a sum is a certificate of a term's council.
     pub fn judge(&mut self, term: &Term, sum: &Sum) -> Verdict {
         let council = &term.council;
-        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
-            council.is_quorum(signers.iter()) && self.verify(council, sum, &signers)
-        });
         let (statement, anchor) = (sum.statement, sum.statement.anchor);
+        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
+            (statement.step != Step::Fast || term.has_fast_proofs())
+                && council.thresholds().certify(statement.step, council.turnout(signers.iter()))
+                && self.verify(council, sum, &signers)
+        });
         let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;
         match (counts, anchor == term.anchor) {
             (true, true) => Verdict::Certificate,

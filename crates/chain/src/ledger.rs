@@ -151,7 +151,14 @@ impl Ledger {
         for term in &mut self.terms {
             Arc::make_mut(&mut term.council).index(&self.roster)?;
         }
+        self.index_versions();
         self.succession.index(&self.roster)
+    }
+
+    fn index_versions(&mut self) {
+        for (term, ahead) in self.terms.iter_mut().zip([1, 1 + WINDOW]) {
+            term.version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+        }
     }
 
     fn last_recovery(&self) -> Option<&Countersigned> {
@@ -475,10 +482,11 @@ impl Ledger {
         small_councils.on_council((self.head, &self.chain), (&council, is_new), &self.roster);
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
-        self.terms[1] = Term { anchor, council };
+        self.terms[1] = Term { anchor, council, version: self.version() };
         self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
         self.versions.end_term(self.head, &self.roster, councils);
+        self.index_versions();
     }
 
     /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence

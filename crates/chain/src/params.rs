@@ -189,6 +189,9 @@ pub(crate) const ADD_US: u64 = 20;
 /// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
 pub const SIGNATURE_US: u64 = 27;
 
+/// What a second message in a sum adds to its check: a hash to the curve, and a Miller loop.
+pub(crate) const FURTHER_MESSAGE_US: u64 = 400;
+
 /// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5

@@ -37,7 +37,7 @@ impl Ledger {
         let (roster, mut succession) =
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
         let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed) };
+        let term = Term { anchor, council: succession.draw(&roster, *seed), version };
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
         let mut ledger = Self {

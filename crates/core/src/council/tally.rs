@@ -179,7 +179,9 @@ fn quorum_among<'a>(parts: Vec<&'a mut Part>, council: &Council) -> Option<Vec<&
             }
         }
         chosen.extend(adds.then_some(part));
-        if seats >= thresholds.quorum() && thresholds.is_quorum(best.iter().flatten().copied()) {
+        if seats >= thresholds.quorum()
+            && thresholds.is_quorum(best.iter().flatten().copied().collect())
+        {
             return Some(chosen);
         }
     }
