@@ -71,11 +71,11 @@ impl Succession {
         }
     }
 
-    /// Takes the census of the term that `round` ends, in which so many members were `evicted`.
-    pub fn count(&mut self, roster: &Roster, round: Round, evicted: usize) {
+    /// Takes the census of a term in which so many members were `evicted`, and which may have ended a window of periods.
+    pub fn count(&mut self, roster: &Roster, periods: Option<Round>, evicted: usize) {
         // The census sets joins against leaves, but newcomers are no candidates until they are ready.
         let has_newcomers = roster.voters().any(|(_, it)| !it.is_candidate());
-        if self.census.end_term(round, roster.voters().count(), evicted) || has_newcomers {
+        if self.census.end_term(periods, roster.voters().count(), evicted) || has_newcomers {
             self.ceiling = None;
         }
     }

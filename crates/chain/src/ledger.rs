@@ -505,7 +505,7 @@ impl Ledger {
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
-        self.succession.count(roster, self.head, evicted);
+        self.succession.count(roster, self.tempo.end_term(self.head), evicted);
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         let is_new = !council.checks_like(&self.terms[1].council);
         // The anchors of a recovery's own terms differ too, even if the same seats sit on.
@@ -519,7 +519,11 @@ impl Ledger {
         self.terms[1] = Term { anchor, council, version: self.version() };
         self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
-        self.versions.end_term(self.head, &self.roster, councils);
+        self.versions.end_term(
+            (self.head, self.tempo.period_of(self.head)),
+            &self.roster,
+            councils,
+        );
         self.index_versions();
     }
 

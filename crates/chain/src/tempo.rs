@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::change::{Change, End, Slot};
-use crate::params::FULL_MESH;
+use crate::params::{FULL_MESH, WINDOW};
 use crate::parcel::{Header, Item, Parcel};
 use crate::roster::Roster;
 use crate::types::{Extent, Round};
@@ -36,12 +36,21 @@ pub struct Tempo {
     /// How many rounds have ever ended early, and the last of them.
     pub early: u64,
     pub last_early: Round,
+    /// How many had at the end of the last term.
+    early_by_term: u64,
 }
 
 impl Tempo {
     /// The period of the last round that it has passed, or of a later one if none before that ends early.
     pub fn period_of(&self, round: Round) -> Round {
         round - self.early + u64::from(self.early > 0 && round <= self.last_early)
+    }
+
+    /// Takes the end of a term. Returns the last whole window of periods that has passed in it, if one has.
+    /// What must last for hours or days counts those, and not terms.
+    pub(crate) fn end_term(&mut self, round: Round) -> Option<Round> {
+        let before = round - WINDOW - std::mem::replace(&mut self.early_by_term, self.early);
+        Some(Round((round - self.early).0 / WINDOW * WINDOW)).filter(|&it| it > before)
     }
 
     /// How many more rounds may end early in the period under way.

@@ -127,7 +127,7 @@ fn an_updated_host_waits_for_its_guests_but_not_for_ever() {
     assert_eq!(ledger.versions.needed(), LedgerVersion::V0);
 
     let (mut later, end) = (ledger.versions.clone(), Round(WINDOW + FOLLOWERS_GRACE_ROUNDS));
-    later.end_term(end, &ledger.roster, ledger.councils());
+    later.end_term((end, end), &ledger.roster, ledger.councils());
     assert_eq!(later.needed(), LedgerVersion::V1);
 
     publish(&mut ledger, 1, SPEAKS);

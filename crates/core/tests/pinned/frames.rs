@@ -148,6 +148,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         least_uplink: 150,
         delay: 9,
         doublings: 1,
+        early: 0,
     };
     vec![
         Frame::Heartbeat(heartbeat),

@@ -69,6 +69,7 @@ mod stages;
 mod steps;
 mod stragglers;
 mod surrounded;
+mod tempo;
 mod tentative;
 mod trailing;
 mod updates;

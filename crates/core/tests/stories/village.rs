@@ -112,6 +112,8 @@ pub struct Village {
     pub behind_nat: BTreeSet<usize>,
     /// How much longer datagrams take to and from each peer that is far away.
     pub far: BTreeMap<usize, Duration>,
+    /// Whether the peers that next start ask for rounds to end early, unless that is left to them.
+    pub ends_early: Option<bool>,
     connections: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
@@ -168,6 +170,7 @@ impl Village {
             moved: BTreeSet::new(),
             behind_nat: BTreeSet::new(),
             far: BTreeMap::new(),
+            ends_early: None,
             connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -273,6 +276,7 @@ impl Village {
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
         if let Some(peer) = &mut house.peer {
             house.handovers.values().for_each(|it| peer.recall_handover(it));
+            self.ends_early.into_iter().for_each(|it| peer.end_rounds_early(it));
             if self.servers.contains(&index) {
                 peer.declare_no_game();
             }
