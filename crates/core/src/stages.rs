@@ -69,7 +69,7 @@ pub enum Wait {
     Contest,
     /// The hub's draft or, where hubs make none, the last parcels before the prevote.
     Draft,
-    /// The certificate of prevotes.
+    /// The certificate of prevotes, or the fast proof.
     Prevotes,
     /// The proof, after that certificate.
     Precommits,
@@ -127,6 +127,8 @@ pub enum Source {
     Certified,
     /// The empty set, since the round has outlasted its calls.
     Empty,
+    /// The set that it holds, from which it has not been released.
+    Held,
 }
 
 /// How often each number of milliseconds was measured.
@@ -176,6 +178,8 @@ pub(crate) struct Lap {
     pub end: Option<Time>,
     pub timeline: Timeline,
     pub was_contested: bool,
+    /// A fast proof has sealed it.
+    pub was_fast: bool,
     /// When each of this peer's calls in it was made, and was signed.
     pub calls: Vec<(Time, Time)>,
     /// What it takes until a seat prevotes if all is well, and what each of the two votes takes.
@@ -219,6 +223,10 @@ impl Stopwatch {
                 (late(end, prevoted, first), Wait::Draft),
                 (late(prevoted, certified, step), Wait::Prevotes),
                 (late(certified, proved, step), Wait::Precommits),
+            ]),
+            (Some(prevoted), None) if lap.was_fast => delays.extend([
+                (late(end, prevoted, first), Wait::Draft),
+                (late(prevoted, proved, step), Wait::Prevotes),
             ]),
             _ => delays.push((late(end, proved, first + 2 * step), Wait::Proof)),
         }

@@ -68,10 +68,12 @@ pub(crate) fn awaits_company(window: &Window, round: Round, now: Time, patience:
 /// Has a seat prevote that nothing happened in a round, once the vote on its `carrier` is under way.
 pub(crate) fn ride(window: &mut Window, stages: &mut Stages, round: Round, carrier: Round) {
     let is_under_way = |it: &OpenRound| it.proof.is_some() || it.seat.iter().any(Seat::has_begun);
+    let is_backed = |it: &OpenRound| it.seat.iter().any(|it| it.voter().backed().is_some());
+    let is_backed = window.open(carrier).is_some_and(is_backed);
     if window.open(carrier).is_some_and(is_under_way)
         && let Some(open) = window.open_mut(round)
     {
-        open.ride(stages);
+        open.ride(stages, is_backed);
     }
 }
 

@@ -3,6 +3,7 @@
 use super::Peer;
 use crate::chain::parcel::ParcelSet;
 use crate::stages::{Lap, Role, Stage, Stages};
+use crate::vote::Step;
 
 /// A round needs about this many of a peer's turns, from its first vote to its delivery.
 const TURNS_PER_ROUND: u32 = 6;
@@ -37,6 +38,7 @@ impl Peer {
             end: replica.fell_behind().is_none().then_some(end),
             timeline,
             was_contested,
+            was_fast: open.proof.as_ref().is_some_and(|it| it.statement.step == Step::Fast),
             calls: self.publishing.calls().times_in(set),
             usual: (first, step),
             margin: net.round * 3 / 2,

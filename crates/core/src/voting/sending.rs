@@ -1,6 +1,6 @@
 //! Sending this seat's votes, and sending them again.
 
-use super::Voting;
+use super::{Voting, fast};
 use crate::chain::ledger::Ledger;
 use crate::chain::sum::{Signer, Span, Statement};
 use crate::context::Context;
@@ -12,7 +12,7 @@ use crate::stages::Stage;
 use crate::store::record::Votes;
 use crate::timeouts;
 use crate::types::Round;
-use crate::vote::Step;
+use crate::vote::{Memory, Step};
 
 /// A seat is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
 /// The second number is for a sluggish world.
@@ -115,9 +115,8 @@ impl Voting {
                 );
             }
         }
-        for Ballot { round, span, seat, cast: (attempt, step, digest), resends } in
-            ballot::join(window, votes)
-        {
+        for ballot in self.take_held(window).into_iter().chain(ballot::join(window, votes)) {
+            let Ballot { round, span, seat, cast: (attempt, step, digest), resends } = ballot;
             let Some(secret) = secret.filter(|_| may_sign(ledger)) else {
                 break;
             };
@@ -125,6 +124,10 @@ impl Voting {
             let statement = Statement { round, span, attempt, step, digest, anchor };
             // Memory only improves from one round to the next, so the first round speaks for all.
             let memory = fence.memory_in(round, ledger.doubts_logs());
+            let memory = fast::claim(window, &statement, memory);
+            if memory == Memory::Backing && resends == 0 {
+                self.backed.push((statement, ballot));
+            }
             let signer = Signer { memory, times: 1, seat };
             let vote = cx.notary.sign(secret, statement, signer);
             self.exchange.send_vote(net, ledger, seat, vote, resends);

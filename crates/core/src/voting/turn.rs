@@ -67,6 +67,10 @@ impl Voting {
         for split in self.exchange.take_splits(cx.net.now) {
             self.on_split(cx, replica, cx.me, split);
             self.redraft(cx, replica, split);
+            self.exchange.give_up_first_attempt(&cx.net, replica.ledger(), split.0);
+        }
+        for sum in self.exchange.answer_pleas(&mut cx.net, replica.ledger(), &mut cx.notary) {
+            self.on_dissent(cx, replica, cx.me, &sum);
         }
         let outlook = self.look_out(cx, replica, spread, catchup);
         let (ledger, clock, window) = replica.split();
@@ -87,6 +91,7 @@ impl Voting {
             }
             let timing = cx.timing.for_round(duty == Duty::Quiet);
             open.gather(&mut cx.net, ledger, &mut cx.notary, timing);
+            open.support(self.support(ledger.term(round), restart.fence().memory(round)));
             match duty {
                 _ if open.proof.is_some() => outlook.repair(cx, ledger, catchup, open),
                 Duty::None => {}

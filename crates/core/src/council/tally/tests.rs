@@ -44,7 +44,7 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
         let sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
         tally.add_sum(Part::new(&council, from, Arc::new(sum), Trust::Vouched).unwrap());
     }
-    let certificate = tally.certificate(&council, &mut notary);
+    let certificate = tally.certificate(Step::Prevote, &council, &mut notary);
     assert!(tally.forgers.is_empty());
     certificate.is_some()
 }

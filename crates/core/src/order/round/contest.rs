@@ -81,7 +81,9 @@ impl OpenRound {
             1 => it.is_undecided(),
             _ => false,
         });
-        is_due.then(|| self.redrafted(net)).flatten()
+        let set = is_due.then(|| self.redrafted(net))??;
+        // A seat that is bound waits for its release.
+        self.seat.as_ref()?.voter().held().is_none_or(|it| it == set.digest()).then_some(set)
     }
 
     /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
@@ -147,7 +149,7 @@ impl OpenRound {
         let room = if self.is_flooded { ledger.limits.capacity_per_round / 2 } else { u64::MAX };
         let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, (excused, room));
         let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
-        let choice = self.certified().unwrap_or_else(listed);
+        let choice = self.certified().or_else(|| self.binding_set()).unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
         // It stands by a suggestion that it has made already, in this run or before.
         let made = Vec::from_iter(suggestion::parts(&self.pool, slot, attempt).cloned());

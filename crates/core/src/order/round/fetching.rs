@@ -20,13 +20,19 @@ impl OpenRound {
         digest: Digest,
         holders: &[LinkId],
     ) -> Option<Arc<ParcelSet>> {
+        self.drafted_set(digest);
+        self.repair.obtain(net, &mut self.pool, digest, holders);
+        self.repair.get(digest).cloned()
+    }
+
+    /// A set that this peer has kept, or that is its hub's draft and has all come.
+    pub(super) fn drafted_set(&mut self, digest: Digest) -> Option<Arc<ParcelSet>> {
         if self.repair.get(digest).is_none()
             && self.draft.digest() == Some(digest)
             && let Some(set) = self.draft.gather(&self.pool)
         {
             self.repair.keep(Arc::new(set));
         }
-        self.repair.obtain(net, &mut self.pool, digest, holders);
         self.repair.get(digest).cloned()
     }
 

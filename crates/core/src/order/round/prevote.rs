@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::OpenRound;
+use super::{OpenRound, Support};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{MAX_LISTED, ParcelSet};
 use crate::chain::sum::Sum;
@@ -56,7 +56,10 @@ impl OpenRound {
             Some(set) => Some((Source::Redraft, Value::Set(set))),
             None if !self.seat.iter().any(|it| it.voter().is_undecided()) => None,
             None if self.attempt() == 0 => self.first_choice(net, around, front_runner),
-            None => self.later_choice(net, ledger, around, follows_a_cut),
+            None => {
+                let choice = self.later_choice(net, ledger, around, follows_a_cut);
+                choice.and_then(|it| self.unless_bound(net, around.timing, it))
+            }
         };
         let Some((source, value)) = choice else { return false };
         net.counters.drafts_prevoted += u64::from(source == Source::Draft);
@@ -65,9 +68,15 @@ impl OpenRound {
     }
 
     /// Has its seat prevote that nothing happened, along with its vote on a later round.
-    pub fn ride(&mut self, stages: &mut Stages) {
+    pub fn ride(&mut self, stages: &mut Stages, is_backed: bool) {
         if self.seat.iter().any(|it| !it.has_begun()) {
-            self.cast(stages, Source::Ride, Value::Set(Arc::default()));
+            self.repair.keep(Arc::default());
+            let value = if is_backed {
+                Value::Unseen(ParcelSet::EMPTY)
+            } else {
+                Value::Set(Arc::default())
+            };
+            self.cast(stages, Source::Ride, value);
         }
     }
 
@@ -76,6 +85,7 @@ impl OpenRound {
         let Some(seat) = &mut self.seat else { return };
         let before = *seat.voter();
         match value {
+            Value::Unseen(digest) if self.support >= Support::Back => seat.back(digest),
             Value::Unseen(digest) => seat.prevote_draft(digest),
             Value::Certified(certificate) => seat.prevote_certified(&certificate),
             Value::Set(set) if source == Source::Redraft && before.attempt() == 0 => {
@@ -89,6 +99,29 @@ impl OpenRound {
         if *seat.voter() != before {
             *stages.prevotes.entry(source).or_default() += 1;
         }
+        self.hold();
+    }
+
+    /// A later choice, if its seat is free to prevote that. If not, it waits a while for its release, and then
+    /// prevotes the set that it holds.
+    fn unless_bound(
+        &mut self,
+        net: &Net,
+        timing: Timing,
+        choice: (Source, Value),
+    ) -> Option<(Source, Value)> {
+        let seat = self.seat.as_mut()?;
+        let digest = match &choice.1 {
+            Value::Unseen(digest) => *digest,
+            Value::Set(set) => set.digest(),
+            Value::Certified(certificate) => certificate.statement.digest_in(self.round),
+        };
+        if seat.voter().held().is_none_or(|held| held == digest) {
+            return Some(choice);
+        }
+        let patience = timing.patience + timing.suggesting_pause(seat.voter().attempt());
+        let is_overdue = seat.waited(net.now) >= patience;
+        Some((Source::Held, self.binding_set().filter(|_| is_overdue)?.into()))
     }
 
     /// What it has, as far as one suggestion could list it.
@@ -150,7 +183,10 @@ impl OpenRound {
             let are_hasty =
                 self.joins_votes && attempt == 1 && self.is_fresh(net) && !self.is_flooded;
             let excused = self.excused_share(net, unsettled);
-            let choice = (seat.voter(), &ranked[..]);
+            // A seat that is bound expects its release, and chooses as the free ones do.
+            let mut voter = *seat.voter();
+            voter.held().into_iter().for_each(|held| voter.on_release(held));
+            let choice = (&voter, &ranked[..]);
             self.suggestions.choose(choice, (times, are_hasty), &self.pool, excused)?
         } else if seat.prevotes().is_none() {
             // It first listens for a certificate of prevotes, which others may be locked by.
