@@ -326,7 +326,9 @@ impl Notary {
         let (statement, anchor) = (sum.statement, sum.statement.anchor);
         let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
             (statement.step != Step::Fast || term.has_fast_proofs())
-                && council.thresholds().certify(statement.step, council.turnout(signers.iter()))
+                && statement
+                    .step
+                    .is_certified(council.thresholds(), council.turnout(signers.iter()))
                 && self.verify(council, sum, &signers)
         });
         let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;

@@ -1,7 +1,7 @@
 //! The rules by which a council agrees on one round: when a seat may vote, and what a quorum is.
 //!
-//! Everything that safety rests on is in this file. It has no time, no network and no signatures,
-//! so a model checker can run it as it ships.
+//! Everything that safety rests on is in this file and in `vote/quorums.rs`. They have no time, no network and no signatures,
+//! so a model checker can run them as they ship.
 //!
 //! The protocol is Tendermint's (Buchman, Kwon and Milosevic, arXiv:1807.04938). A round is decided
 //! in *attempts* of two steps. A quorum's votes for one thing are a *certificate*.
@@ -28,7 +28,11 @@
 //!
 //! `docs/proof.md` has the proof, and lists each departure from those papers.
 
+mod quorums;
+
 use serde::{Deserialize, Serialize};
+
+pub use self::quorums::{Memory, Thresholds, Turnout};
 
 /// The BLAKE3 hash of a set of parcels. This is what seats vote on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,144 +67,18 @@ impl Step {
         if self == Self::Fast { Self::Prevote } else { self }
     }
 
-    /// Whether a vote of this step for `digest` shows that its seat will never back `backed`.
-    pub fn dissents(self, attempt: Attempt, digest: Digest, backed: Digest) -> bool {
-        digest != backed && (self == Self::Release || (self, attempt) == (Self::Prevote, 0))
-    }
-}
-
-/// How well a seat remembers what it has voted in a round. Each vote signs this.
-///
-/// The numbers rank them from the best to the worst. Signatures cover a variant's place in this list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Memory {
-    /// No earlier run of the seat can have voted in the round.
-    Sure = 2,
-    /// An earlier run may have, and the log says how. That has been checked, or else the council bears
-    /// the risk that it is an old copy.
-    Restarted = 3,
-    /// An earlier run may have. The log says how unless it is an old copy, which nothing rules out.
-    Doubtful = 4,
-    /// An earlier run may have, and the log is known not to say how.
-    Blank = 5,
-    /// It is sure, and it backs and holds the set of this prevote.
-    Holding = 0,
-    /// It is sure, and it backs the set of this prevote.
-    Backing = 1,
-}
-
-impl Memory {
-    /// From the best to the worst.
-    pub const ALL: [Self; 6] =
-        [Self::Holding, Self::Backing, Self::Sure, Self::Restarted, Self::Doubtful, Self::Blank];
-}
-
-/// How many seats have voted with each memory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Turnout(pub [usize; Memory::ALL.len()]);
-
-impl Turnout {
-    /// How many have this memory or a better one.
-    pub fn at_least(&self, memory: Memory) -> usize {
-        self.0[..=memory as usize].iter().sum()
-    }
-}
-
-impl FromIterator<Memory> for Turnout {
-    fn from_iter<T: IntoIterator<Item = Memory>>(votes: T) -> Self {
-        let mut turnout = Self::default();
-        votes.into_iter().for_each(|memory| turnout.0[memory as usize] += 1);
-        turnout
-    }
-}
-
-/// The numbers from which a council's quorums follow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Thresholds {
-    /// How many seats there are: n.
-    pub seats: usize,
-    /// How many of them may be Byzantine: f.
-    pub liars: usize,
-    /// How many may have restarted from an old copy of their logs without knowing it: r.
-    pub rollbacks: usize,
-}
-
-impl Thresholds {
-    /// The fewest seats such that any two sets of them share an honest one: q.
-    pub fn quorum(self) -> usize {
-        (self.seats + self.liars) / 2 + 1
-    }
-
-    /// The fewest seats that share an honest one with every quorum.
-    fn blocking(self) -> usize {
-        (self.seats + self.liars + 1).saturating_sub(self.quorum())
-    }
-
-    /// The quorum when restarted seats are among it. It shares with every other quorum an honest
-    /// seat that was not rolled back, or else it is the whole council.
-    pub fn grown_quorum(self) -> usize {
-        (self.blocking() + self.rollbacks).clamp(self.quorum().min(self.seats), self.seats)
-    }
-
-    /// The quorum when it needs doubtful seats. Each seat that it does without is one old disk fewer that
-    /// the council bears, so up to nine seats it is all of them. A larger council seldom has them all, and
-    /// does without one in three of those beyond seven, or without its liars if they are more.
-    /// `journal/470` has what stricter rules cost.
-    pub fn wary_quorum(self) -> usize {
-        let spared = if self.seats < 10 { 0 } else { ((self.seats - 7) / 3).max(self.liars) };
-        self.seats.saturating_sub(spared).max(self.grown_quorum())
-    }
-
-    /// How many seats must back a set for a fast proof, which may be more than there are: p. It is the least
-    /// with which any quorum, whatever its memories and however it is divided, can release all sets but one.
-    pub fn fast_quorum(self) -> usize {
-        let shared = self.seats + self.liars + 1;
-        let for_undoubted = (shared + self.rollbacks).saturating_sub(self.quorum().div_ceil(2));
-        let for_doubtful = self.quorum() + self.wary_quorum() / 2;
-        let for_blank = shared.saturating_sub(self.blocking().div_ceil(2));
-        for_undoubted.max(for_doubtful).max(for_blank)
-    }
-
-    /// Whether these votes, one from each of some seats, are a certificate.
-    pub fn is_quorum(self, votes: Turnout) -> bool {
-        let [sure, undoubted, logged, all] = Self::by_memory(votes);
-        // Blank seats stand in for others only when there is nobody left to wait for.
-        sure >= self.quorum()
-            || (undoubted >= self.quorum() && logged >= self.grown_quorum())
-            || logged >= self.wary_quorum()
-            || (all == self.seats && logged >= self.blocking())
-    }
-
-    /// Rule 6: whether these prevotes of attempt 0 are a fast proof.
-    pub fn is_fast(self, votes: Turnout) -> bool {
-        votes.at_least(Memory::Backing) >= self.fast_quorum()
-            && votes.at_least(Memory::Holding) >= self.quorum()
-    }
-
-    /// Rule 7: whether the seats that [dissent](Step::dissents) from a set are a release of it. They then
-    /// share with any fast proof as many seats as two certificates of such memories share.
-    pub fn is_release(self, dissent: Turnout) -> bool {
-        let outside = self.seats.saturating_sub(self.fast_quorum());
-        let [_, undoubted, logged, all] =
-            Self::by_memory(dissent).map(|seats| seats.saturating_sub(outside));
-        let faulty = self.liars + self.rollbacks;
-        undoubted > faulty
-            || (logged > faulty && logged + self.seats >= self.quorum() + self.wary_quorum())
-            || (logged > self.liars && all >= self.quorum())
-    }
-
     /// Whether these votes are a certificate of this step.
-    pub fn certify(self, step: Step, votes: Turnout) -> bool {
-        match step {
-            Step::Prevote | Step::Precommit | Step::Timeout => self.is_quorum(votes),
-            Step::Fast => self.is_fast(votes),
-            Step::Release => false,
+    pub fn is_certified(self, council: Thresholds, votes: Turnout) -> bool {
+        match self {
+            Self::Prevote | Self::Precommit | Self::Timeout => council.is_quorum(votes),
+            Self::Fast => council.is_fast(votes),
+            Self::Release => false,
         }
     }
 
-    fn by_memory(votes: Turnout) -> [usize; 4] {
-        [Memory::Sure, Memory::Restarted, Memory::Doubtful, Memory::Blank]
-            .map(|it| votes.at_least(it))
+    /// Whether a vote of this step for `digest` shows that its seat will never back `backed`.
+    pub fn dissents(self, attempt: Attempt, digest: Digest, backed: Digest) -> bool {
+        digest != backed && (self == Self::Release || (self, attempt) == (Self::Prevote, 0))
     }
 }
 
@@ -367,5 +245,23 @@ impl Voter {
     pub fn release(&self) -> Option<(Attempt, Step, Digest)> {
         let vote = (self.attempt, Step::Release, self.backed().unwrap_or(Digest::NONE));
         (*self != Self::default() && self.lock().is_none()).then_some(vote)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::codec::pack;
+
+    #[test]
+    fn stored_votes_and_signed_memories_keep_their_bytes() {
+        let (digest, mut voter) = (Digest([7; 32]), Voter::default());
+        voter.prevote(digest, None);
+        assert_eq!(pack(&voter), pack(&(0u32, Some(digest), None::<Certified>)));
+        let lock = Certified { attempt: 2, digest };
+        voter.on_prevotes(lock);
+        assert_eq!(pack(&voter), pack(&(2u32, None::<Digest>, Some(lock))));
+        assert_eq!(Memory::ALL.map(|it| pack(&it)[0]), [4, 5, 0, 1, 2, 3]);
+        assert!(Memory::ALL.is_sorted());
     }
 }

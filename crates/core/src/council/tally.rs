@@ -165,7 +165,9 @@ impl Tally {
     ) -> Option<Sum> {
         let thresholds = council.thresholds();
         let may_do = self.listed() >= thresholds.quorum();
-        may_do.then(|| self.sum_until(|votes| thresholds.certify(step, votes), council, notary))?
+        may_do.then(|| {
+            self.sum_until(|votes| step.is_certified(thresholds, votes), council, notary)
+        })?
     }
 
     /// A checked sum of all the seats that its parts speak for. There is none if it had to drop a false one.

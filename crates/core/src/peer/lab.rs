@@ -273,6 +273,12 @@ impl Peer {
         Some(self.cx.notary.clone().sign(self.cx.identity.vote_secret()?, statement, signer))
     }
 
+    /// Whether a round is open, and one vote can seal it.
+    pub fn has_fast_proofs(&self, round: Round) -> bool {
+        let replica = self.replica.as_ref().filter(|it| it.window().open(round).is_some());
+        replica.is_some_and(|it| it.ledger().term(round).has_fast_proofs())
+    }
+
     /// The certificate in a parcel, if that is a suggestion of a certified set.
     pub fn certificate_in(parcel: &[u8]) -> Option<Arc<Sum>> {
         let parcel = Parcel::parse(PeerId([0; 32]), parcel.to_vec().into()).ok()?;

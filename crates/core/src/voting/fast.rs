@@ -14,7 +14,7 @@ use crate::types::{PeerId, Round};
 use crate::vote::Memory;
 
 /// One vote gains about 65 ms (journal 5001). It is off until the stories and scenarios with hubs pass with it.
-const IS_ON: bool = false;
+const IS_ON: bool = true;
 
 /// What a seat signs with a vote in several rounds: the worst that it can say in any of them.
 pub(super) fn claim(window: &Window, statement: &Statement, memory: Memory) -> Memory {

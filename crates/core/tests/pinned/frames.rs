@@ -60,6 +60,8 @@ fn of_the_vote() -> Vec<Message> {
         Message::Draft(DraftPart { round: ROUND, digest, count: 300, names: vec![NAME] }),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
+        Message::Hold(true),
+        Message::Dissent(sum()),
     ]
 }
 

@@ -49,6 +49,7 @@ mod objections;
 mod old_copies;
 mod old_councils;
 mod old_tickets;
+mod one_vote;
 mod overruled;
 mod owner;
 mod presence;

@@ -150,9 +150,9 @@ impl Search {
                 let memory = |sent: &Votes| Some(ways.iter().find(|it| sent & it.1 == it.1)?.0);
                 let votes = cast.iter().filter_map(memory).collect();
                 match fact {
-                    Fact::Prevotes(_) => case.council.certify(Step::Prevote, votes),
-                    Fact::Precommits(_) => case.council.certify(Step::Precommit, votes),
-                    Fact::Fast(_) => case.council.certify(Step::Fast, votes),
+                    Fact::Prevotes(_) => Step::Prevote.is_certified(case.council, votes),
+                    Fact::Precommits(_) => Step::Precommit.is_certified(case.council, votes),
+                    Fact::Fast(_) => Step::Fast.is_certified(case.council, votes),
                     Fact::Release(_) => case.council.is_release(votes),
                 }
             })
