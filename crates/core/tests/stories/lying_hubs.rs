@@ -132,6 +132,7 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
             }
         }
     });
+    println!("a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
     assert!(swollen < 2.0 * usual, "a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
 }
 

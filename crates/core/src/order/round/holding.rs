@@ -6,23 +6,13 @@ use super::OpenRound;
 use crate::chain::council::Council;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signer, Statement};
+use crate::council::seat::Support;
 use crate::order::suggestion::Choice;
 use crate::order::timing::HASTY_ATTEMPTS;
 use crate::vote::{Attempt, Digest};
 
 /// A seat that has no reason to think that any other is bound signs releases from this attempt on.
 const LATE_RELEASE_ATTEMPT: Attempt = HASTY_ATTEMPTS + 1;
-
-/// What a seat does toward a fast proof in one round.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Support {
-    /// Nothing, since the round can have none.
-    None,
-    /// It only releases others, who may have held their sets before it restarted or lost its hub.
-    Release,
-    Back,
-    Hold,
-}
 
 impl OpenRound {
     /// Sets what its seat does toward a fast proof, and has it hold its set if that is due.

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use super::{OpenRound, Support};
+use super::OpenRound;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{MAX_LISTED, ParcelSet};
 use crate::chain::sum::Sum;
+use crate::council::seat::Support;
 use crate::net::Net;
 use crate::order::suggestion::{self, Choice};
 use crate::order::timing::{HASTY_ATTEMPTS, Timing};
