@@ -94,7 +94,7 @@
 //! 1. `peer/tick.rs`: the loop that calls everything else.
 //! 2. `gossip/tree.rs`: how a parcel reaches everyone in a large world.
 //! 3. `chain/vote.rs`: all the rules that safety rests on, with no time, network or signatures.
-//! 4. `order/round.rs`: what a peer knows of an open round, and when its seat votes.
+//! 4. `order/round/prevote.rs`: which set a seat prevotes, and when.
 //! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
 //! 6. `chain/block.rs`: the sort.
 //!
