@@ -17,8 +17,7 @@
 //! enough signs a *timeout*, and a certificate of timeouts opens the next attempt. A seat may also leave
 //! the first attempt without one, which only progress depends on.
 //!
-//! A round can also be sealed by its first prevotes, as in Fast Byzantine Paxos (Martin and Alvisi, 2006).
-//! Those count toward a certificate all the same, so the two ways race.
+//! A round can also be sealed by its first prevotes. Those count toward a certificate all the same, so the two ways race.
 //!
 //! 5. A seat may *back* the set that it prevotes in attempt 0. While it is in that attempt it may also
 //!    *hold* that set, once it has it on disk.
