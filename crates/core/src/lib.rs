@@ -33,7 +33,8 @@
 //!
 //! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
-//!    vote. This is attempt 0, which has no proposer (`order/round/prevote.rs`).
+//!    vote. This is attempt 0, which has no proposer (`order/round/prevote.rs`). In a council with hubs it *backs* a
+//!    draft, and *holds* it once it has synced the set. It then prevotes no other until it is released (`voting/fast.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
@@ -42,7 +43,8 @@
 //!    (`voting/splits.rs`). A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
-//! **Every member delivers.** A certificate of precommits is the round's *proof*.
+//! **Every member delivers.** A certificate of precommits is the round's *proof*. So are the first prevotes of
+//! nine tenths of the seats, if all back one set and a quorum hold it (`council/exchange/race.rs`).
 //!
 //! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
 //!    of its set (`gossip/repair.rs`), and pass the proof on (`spread/proofs.rs`).
@@ -69,7 +71,7 @@
 //!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
 //!
 //! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
-//! They deliver the *same* events because two quorums share an honest seat: rules 6, 8, 14 and 16.
+//! They deliver the *same* events because two quorums share an honest seat: rules 5, 6, 8, 14 and 16.
 //! Gossip, clocks and timeouts decide only which set is sealed, and how soon. `docs/proof.md` has
 //! the proof, and `docs/guarantees.md` its assumptions.
 //!

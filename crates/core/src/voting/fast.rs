@@ -13,9 +13,6 @@ use crate::replica::Replica;
 use crate::types::{PeerId, Round};
 use crate::vote::Memory;
 
-/// One vote gains about 65 ms (journal 5001). It is off until the stories and scenarios with hubs pass with it.
-const IS_ON: bool = true;
-
 /// What a seat signs with a vote in several rounds: the worst that it can say in any of them.
 pub(super) fn claim(window: &Window, statement: &Statement, memory: Memory) -> Memory {
     let in_round = |round: Round| {
@@ -31,7 +28,7 @@ pub(super) fn claim(window: &Window, statement: &Statement, memory: Memory) -> M
 impl Voting {
     /// What this seat does toward a fast proof in a round of this term, of which it has this `memory`.
     pub(super) fn support(&self, term: &Term, memory: Memory) -> Support {
-        if !term.has_fast_proofs() || !term.council.has_ingress() || !IS_ON {
+        if !term.has_fast_proofs() || !term.council.has_ingress() {
             Support::None
         } else if memory != Memory::Sure {
             Support::Release
