@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::OpenRound;
+use super::{Circumstances, OpenRound};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{MAX_LISTED, ParcelSet};
 use crate::chain::sum::Sum;
@@ -12,16 +12,6 @@ use crate::order::timing::{HASTY_ATTEMPTS, Timing};
 use crate::stages::{Source, Stages};
 use crate::timeouts;
 use crate::vote::Digest;
-
-/// What a seat knows from outside a round.
-#[derive(Clone, Copy)]
-pub(crate) struct Circumstances {
-    pub timing: Timing,
-    /// Peers may differ on who is barred.
-    pub unsettled: bool,
-    /// Its hub's draft is most likely only late. A vote for its own pool would split the seats.
-    pub awaits_draft: bool,
-}
 
 /// What a seat prevotes.
 enum Value {
