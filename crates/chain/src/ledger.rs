@@ -16,6 +16,7 @@ mod handovers;
 mod sequel;
 #[cfg(test)]
 mod tests;
+mod time;
 mod topics;
 
 use std::collections::VecDeque;
@@ -45,14 +46,14 @@ use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
-use crate::tempo::{self, Tempo, Wishes};
+use crate::tempo::{Tempo, Wishes};
 use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Amendment, CheckpointId, Date, Extent, Founding, Hash, HistoryId, LedgerVersion, Malformed,
-    PeerId, Position, Round, Scheme,
+    Amendment, CheckpointId, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed, PeerId,
+    Position, Round, Scheme,
 };
 use crate::version::Versions;
 
@@ -319,16 +320,6 @@ impl Ledger {
         self.accounts.get(slot.0 as usize).copied().unwrap_or_default()
     }
 
-    /// World time at the end of the head, in 256ths of a period.
-    pub fn moment(&self) -> u64 {
-        self.time << 8 | u64::from(self.tempo.fraction)
-    }
-
-    /// The period of the head. Usage fades by periods.
-    pub fn period(&self) -> Round {
-        self.tempo.period_of(self.head)
-    }
-
     /// Every member's usage.
     pub fn usages(&self) -> impl Iterator<Item = (Slot, u64)> {
         (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.period())))
@@ -387,8 +378,7 @@ impl Ledger {
         if self.version() == LedgerVersion::NEXT {
             self.numbering = Numbering::EventsAndPresence;
         }
-        let mut tempo = self.tempo;
-        let extent = self.extent_of(&set, &mut tempo);
+        let (mut tempo, lasts) = self.tempo_after(&set);
         if round >= self.hurry_to && tempo.last_early < round {
             self.gate.pass_round();
         }
@@ -396,12 +386,7 @@ impl Ledger {
             self.recover(recovery, scheme);
         }
         self.chain = chained(&self.base, &set);
-        // Nobody can publish in the rounds that a recovery declares empty, so they take no time.
-        let is_timeless = round < self.hurry_to || self.is_recovering();
-        let (start, taken) = (self.tempo.fraction, extent.after(0));
-        tempo.fraction = if is_timeless { start } else { tempo.fraction };
-        let extent = if is_timeless { Extent::part(start, start) } else { extent };
-        let skips = (round.0.saturating_sub(self.time), extent);
+        let skips = (round.0.saturating_sub(self.time), self.time_taken(&mut tempo, lasts));
         let presence =
             if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
         let mut work = Work::default();
@@ -411,8 +396,7 @@ impl Ledger {
         counted.extend(self.judge(&carried, known));
         let mut verdicts = counted[set.parcels().len()..].iter();
         carried.retain(|_| verdicts.next() == Some(&true));
-        let capacity = self.limits.capacity_per_round.saturating_mul(taken.end - taken.start) / 256;
-        self.shares.settle(round, &set, capacity);
+        self.shares.settle(round, &set, lasts.share_of(self.limits.capacity_per_round));
         let mut block =
             Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
         (block.skips, block.chain) = (skips, self.chain);
@@ -441,22 +425,12 @@ impl Ledger {
         if round.0.is_multiple_of(WINDOW) {
             self.end_term();
         }
-        // A snapshot's hash that leads needs time to be contradicted.
-        self.tempo.allowed =
-            if self.snapshots.leader.is_some() { 0 } else { self.wishes.least(&self.roster) };
+        self.review_tempo();
         if is_milestone(round) {
             self.pass_milestone();
         }
         self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
         block
-    }
-
-    /// Takes a `tempo` past the next round, which has this set. Returns the part of its period that the round takes.
-    fn extent_of(&self, set: &ParcelSet, tempo: &mut Tempo) -> Extent {
-        let round = self.head + 1;
-        let may_end_early = tempo.credit() > 0 && round >= self.hurry_to;
-        let ends = set.parcels().iter().take_while(|_| may_end_early).map(|it| tempo::end_in(it));
-        tempo.pass(round, tempo::end_of(tempo.period_of(round), ends))
     }
 
     /// Whether a recovery goes on from exactly this history.

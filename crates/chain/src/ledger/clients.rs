@@ -110,11 +110,11 @@ impl Ledger {
             }
         }
         // A round that clocks jumped over pays in full, as it did before any could end early.
-        let moments = if self.tempo.early > 0 { block.moments() } else { 0..256 };
+        let lasts = if self.tempo.early > 0 { block.skips.1 } else { Default::default() };
         self.clients.pass_round(
             self.time,
             life,
-            u64::from(self.limits.bytes_per_round) * (moments.end - moments.start) / 256,
+            lasts.share_of(self.limits.bytes_per_round.into()),
             self.version(),
         );
         if has_chosen_key && is_v2 {

@@ -29,6 +29,12 @@ impl Extent {
         self.end.is_none()
     }
 
+    /// Its part of an amount for the whole period.
+    pub fn share_of(self, amount: u64) -> u64 {
+        let Range { start, end } = self.after(0);
+        amount.saturating_mul(end - start) / 256
+    }
+
     /// Its start and its end in 256ths of a period, if so many periods came before its own.
     pub fn after(self, periods: u64) -> Range<u64> {
         let at = |fraction: u64| periods.saturating_mul(256).saturating_add(fraction);

@@ -62,8 +62,7 @@ impl Window {
         let seat = council.seat_of(self.me);
         let room =
             LEAST_POOL_BYTES.max((POOL_ROUNDS * ledger.limits.capacity_per_round as f64) as usize);
-        let open = OpenRound::new(net, (round, council), seat, room);
-        self.open.push_back(open.with_tempo(ledger.tempo.allowed > 0));
+        self.open.push_back(OpenRound::new(net, (round, council), seat, room));
     }
 
     /// The round after the head.
@@ -183,9 +182,19 @@ impl Window {
         first > self.head && !self.batch_from(first).any(OpenRound::has_substance)
     }
 
+    /// Whether the vote on a round may go with that on the next. In a world with a tempo that holds only for the
+    /// rounds of a lull that has just ended, since seats would differ on whether to wait with any other.
+    pub fn may_ride(&self, round: Round) -> bool {
+        let first = *batch_of(round).start();
+        let earlier = self.batch_from(first).take_while(|it| it.round < round);
+        let is_in_lull = || first > self.head && !earlier.clone().any(OpenRound::has_substance);
+        self.open(round)
+            .is_some_and(|it| it.joins_votes() || (it.brisk_age.is_some() && is_in_lull()))
+    }
+
     /// The round with whose vote an empty one rides, if there is one yet.
     pub fn carrier(&self, round: Round) -> Option<&OpenRound> {
-        let rest = self.open(round).filter(|it| it.joins_votes()).map(|_| self.batch_from(round));
+        let rest = self.may_ride(round).then(|| self.batch_from(round));
         rest?.find(|it| it.has_substance()).filter(|it| it.round > round)
     }
 
@@ -198,7 +207,10 @@ impl Window {
                 .flat_map(|seat| seat.voter().votes())
                 .any(|vote| vote.2 != ParcelSet::EMPTY)
         };
-        let mut batch = self.batch_from(self.head + 1).take_while(|it| it.joins_votes());
+        let rides = self.may_ride(self.head + 1);
+        let mut batch = self
+            .batch_from(self.head + 1)
+            .take_while(|it| it.joins_votes() || (rides && it.brisk_age.is_some()));
         batch.find(has_events).map_or(self.head + 1, |it| it.round)
     }
 

@@ -385,7 +385,7 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
-        let may_name_end = !(self.publisher.changes_tempo() || self.publisher.has_missed_twice());
+        let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
         let haste = tempo::haste(cx, replica, (lead, may_name_end), (bytes, self.stamped));
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));

@@ -30,7 +30,7 @@ const PROCESSOR_SHARE: f64 = 0.4;
 const SEAT_COST: Duration = Duration::from_micros(160);
 /// Beyond this part of a period, a path leaves no time for an early end.
 const LONGEST_PATH: f64 = 0.6;
-/// A peer that serves clients asks for no more than this, since a browser checks each round's proof.
+/// A peer that serves clients, or whose world signs heads for them, asks for no more than this, since a browser checks each round's proof.
 const FASTEST_FOR_CLIENTS: u8 = 3;
 /// No round ends early while this many are open and over, so that most of the window is left for a stall.
 const MOST_UNSEALED: u64 = WINDOW / 4;
@@ -56,12 +56,12 @@ impl Tempo {
     /// `is_relayed` cannot tell what its relay's line would bear.
     pub fn review(&mut self, cx: &Context, replica: &Replica, is_relayed: bool) -> Option<Change> {
         let (ledger, net) = (replica.ledger(), &cx.net);
-        if !cx.ends_early || ledger.version() < LedgerVersion::V3 {
+        if ledger.version() < LedgerVersion::V3 {
             return None;
         }
         let said = ledger.wishes.of(ledger.roster.find(cx.me)?.0);
         // Measurements wander, and each word wakes an idle world.
-        let most = match (is_relayed, net.budget.is_short_of_time()) {
+        let most = match (is_relayed || !cx.ends_early, net.budget.is_short_of_time()) {
             (true, _) => 0,
             (_, true) => said / 2,
             _ => FASTEST,
@@ -104,7 +104,8 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let is_seated = ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some();
     let own = rounds_on_line(net, seats);
     let by_line = if !is_seated || (has_help && own < 3.0) { rounds_on_line(net, 2) } else { own };
-    let most = if cx.serves_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
+    let has_clients = cx.serves_clients || ledger.head < ledger.topics.signed_until;
+    let most = if has_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
     (by_processor.min(by_line * lenient) as u8).saturating_sub(1).min(most)
 }
 

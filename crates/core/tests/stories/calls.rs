@@ -165,7 +165,7 @@ fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
 #[test]
 #[should_panic(expected = "a call hangs")]
 fn known_issue_a_peer_that_is_losing_ground_takes_calls_that_hang() {
-    let mut village = Village::of(5);
+    let mut village = Village::in_whole_periods(5);
     village.houses[1].expired = Some(Vec::new());
     for round in 0..60 {
         if round == 42 {

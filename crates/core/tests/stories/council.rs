@@ -125,9 +125,10 @@ fn councils_hand_over_and_a_peer_that_was_away_follows_the_handovers() {
     let (mut councils, mut story) = (Vec::new(), Vec::new());
     village.cut_power(19);
     for tick in 1..=240 {
+        let end = village.now + std::time::Duration::from_millis(500);
         assert!(village.accepts(0, "tick"));
         story.push("tick");
-        village.run(0.3);
+        village.run(end.since(village.now).as_secs_f64().max(0.3));
         councils.push(sitting(&mut village, 0));
         councils.dedup();
         assert!(councils.len() > tick / 20, "only {} councils in {tick} ticks", councils.len());

@@ -130,6 +130,8 @@ fn a_far_friend_slows_the_world_to_whole_periods_until_it_leaves() {
     let mut village = brisk_world(4, |it| _ = it.far.insert(4, Duration::from_millis(120)));
     assert!(tempo(&mut village, 0) > 0);
     let friend = village.add(0);
+    // With or without a tempo, its first calls miss their rounds until it has learnt to stamp ahead.
+    village.houses[friend].expired = Some(Vec::new());
     play(&mut village, 15.0);
     assert_eq!((village.phase(friend), tempo(&mut village, 0)), (Phase::Live, 0));
     let early = early_rounds(&mut village, 0);
@@ -316,30 +318,4 @@ fn every_accepted_event_has_one_place_and_one_time_under_kills_cuts_and_changes_
 #[ignore = "takes minutes"]
 fn long_search_of_early_ends() {
     (12..500).for_each(|seed| _ = run_at_random(seed));
-}
-
-#[test]
-fn debug_far() {
-    for on in [false, true] {
-        let mut village = brisk_world(4, |it| {
-            it.ends_early = Some(on);
-            _ = it.far.insert(4, Duration::from_millis(120))
-        });
-        let friend = village.add(0);
-        village.houses.iter_mut().for_each(|it| it.expired = Some(Vec::new()));
-        for _ in 0..20 {
-            play(&mut village, 1.0);
-            let s = status(&mut village, friend);
-            println!(
-                "{on} {:?} {:?} {} {} {:?} rest {}",
-                s.phase,
-                s.round,
-                tempo(&mut village, 0),
-                early_rounds(&mut village, 0),
-                Vec::from_iter(village.houses.iter().map(|it| it.expired.as_ref().unwrap().len())),
-                s.counters.restamped_events
-            );
-        }
-    }
-    panic!()
 }

@@ -139,6 +139,11 @@ impl Village {
         Self::with_settings(size, |_| {})
     }
 
+    /// The same, in a world that cannot afford to end rounds early.
+    pub fn in_whole_periods(size: usize) -> Self {
+        Self::with_settings(size, |it| it.ends_early = Some(false))
+    }
+
     /// The same, in a world whose owner would rather bear one old disk than wait for every seat.
     pub fn bearing_one_rollback(size: usize) -> Self {
         Self::with_settings(size, |it| it.world.council.rollbacks = Some(1))
@@ -380,6 +385,13 @@ impl Village {
             assert!(longest.starts_with(&self.houses[index].events), "peer {index} differs");
             assert_ne!(self.phase(index), Phase::Diverged, "peer {index}");
         }
+    }
+
+    /// Runs until a call that has just been made has been sent, but is not yet sealed.
+    pub fn run_into_vote(&mut self) {
+        let has_tempo =
+            self.with(0, |peer, _| peer.ledger().is_some_and(|it| it.tempo.allowed > 0));
+        self.run(if has_tempo { 0.05 } else { 0.15 });
     }
 
     pub fn phase(&mut self, index: usize) -> Phase {
