@@ -21,7 +21,7 @@ impl Spread {
     pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
-        for open in replica.split().2.rounds_mut() {
+        for open in replica.split().2.touched_mut() {
             let Some(is_from_hub) = open.take_proof_to_pass_on() else { continue };
             // The set of a proof of several rounds is that of the last.
             let Some(proof) =
