@@ -125,7 +125,7 @@ fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
         && net
             .links()
             .all(|(_, it)| if is_staying(it) { is_well(it) } else { !it.alive || is_level(it) })
-        && window.rounds().all(|it| !it.is_unhurried)
+        && window.touched().all(|it| !it.is_unhurried)
 }
 
 /// How what waits is stamped in a world with a tempo.

@@ -31,7 +31,10 @@ impl Replica {
             return;
         }
         let last = self.window.last();
-        for open in self.window.rounds_mut() {
+        // A slow line stamps up to three rounds ahead.
+        let soon = self.clock.read(cx.net.now).0 + 4;
+        let end = self.window.touched().next_back().map_or(soon, |it| soon.max(it.round + 1));
+        for open in self.window.rounds_before_mut(end) {
             let parcels = if is_brisk || has_credit { parcels(open) } else { Vec::new() };
             let end = end_of(tempo.period_of(open.round), parcels.iter().map(|it| end_in(it)));
             let is_unhurried = end.is_none() && !parcels.is_empty();
@@ -48,14 +51,14 @@ impl Replica {
         // A parcel that names no end has put that of its round off.
         let current = self.clock.read(cx.net.now).0;
         let is_untouched = |it: &OpenRound| it.seat.iter().all(|seat| !seat.has_begun());
-        for open in self.window.rounds_mut().filter(|it| it.round >= current && is_untouched(it)) {
+        for open in self.window.touched_mut().filter(|it| it.round >= current && is_untouched(it)) {
             open.ended = None;
         }
     }
 
     /// When the last round with parcels before this one ends or ended.
     pub fn last_busy_end(&self, round: Round) -> Time {
-        let last = self.window.rounds().rfind(|it| it.round < round && it.has_substance());
+        let last = self.window.touched().rfind(|it| it.round < round && it.has_substance());
         last.map_or(self.last_busy_end, |it| self.clock.end_of(it.round))
     }
 
@@ -69,7 +72,7 @@ impl Replica {
             let age = it.brisk_age?;
             Some(it.ended.unwrap_or_else(|| self.clock.end_of(it.round)) + age)
         };
-        let times = self.window.rounds().filter(is_awaited).filter_map(stable);
+        let times = self.window.touched().filter(is_awaited).filter_map(stable);
         times.filter(|&it| it > cx.net.now).min().into_iter().for_each(|it| cx.ticks.by(it));
     }
 }
