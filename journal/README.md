@@ -817,6 +817,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4201](4201-a-truer-yardstick.md) Stage timings, two faults of the simulator, hubs in the gate, and a fit to a machine of 32 cores
 - [4202](4202-keeping-a-starved-peer-level.md) Keeping a starved peer level, and why abstaining is live
 - [4203](4203-what-only-this-peer-can-send.md) What only this peer can send goes first, and the cures that were rejected
+- [5400](5400-rounds-that-end-early.md) Rounds that end early: small worlds answer in four paths, with no setting
 - [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
 - [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
 - [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
