@@ -13,7 +13,7 @@ use crate::signed_last::SignedLast;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::types::{Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
 use crate::vote::{Memory, Thresholds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,13 +46,14 @@ pub fn rank(seed: &Hash, member: PeerId) -> u128 {
 impl Council {
     /// A council of these members, who must all have vote keys.
     pub fn new(roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize, rollbacks: u8) -> Self {
-        Self::ordered(roster, (seed, &HubLot::default()), slots, liars, rollbacks)
+        let lot = (seed, &HubLot::default(), LedgerVersion::NEWEST);
+        Self::ordered(roster, lot, slots, liars, rollbacks)
     }
 
     /// The same, with a lot of its own for the hubs.
     pub(crate) fn ordered(
         roster: &Roster,
-        (seed, hub_lot): (Hash, &HubLot),
+        (seed, hub_lot, version): (Hash, &HubLot, LedgerVersion),
         mut slots: Vec<Slot>,
         liars: usize,
         rollbacks: u8,
@@ -80,13 +81,13 @@ impl Council {
         let mut council =
             Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
-        council.feeders = council.choose_feeders(roster);
+        council.feeders = council.choose_feeders(roster, params::feeders(version, crew_size));
         council
     }
 
     /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
     /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
-    fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
+    fn choose_feeders(&self, roster: &Roster, count: usize) -> Vec<PeerId> {
         let is_strong = |&seat: &u16| {
             roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
         };
@@ -100,7 +101,7 @@ impl Council {
             fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
         );
         lots.sort_unstable();
-        let mut feeders = Vec::from_iter(lots.into_iter().take(params::FEEDERS).map(|(_, id)| id));
+        let mut feeders = Vec::from_iter(lots.into_iter().take(count).map(|(_, id)| id));
         feeders.sort_unstable();
         feeders
     }
@@ -116,7 +117,8 @@ impl Council {
         let has_hubs = self.hubs.len() == self.len()
             && (1..=self.len()).contains(&self.crew_size)
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
-        let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
+        let most_feeders = params::feeders(LedgerVersion::NEWEST, self.crew_size.min(MAX_SEATS));
+        let has_feeders = self.feeders.len() <= most_feeders && self.feeders.is_sorted();
         if !is_sorted
             || !has_hubs
             || !has_feeders
@@ -169,7 +171,7 @@ impl Council {
         self.hubs.chunks_exact(self.crew_size)
     }
 
-    pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
+    pub fn feeders(&self) -> impl ExactSizeIterator<Item = PeerId> {
         self.feeders.iter().copied()
     }
 

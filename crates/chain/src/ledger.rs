@@ -36,7 +36,7 @@ use crate::draw::Succession;
 use crate::gate::Gate;
 use crate::keys::RecentKeys;
 use crate::numbering::Numbering;
-use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
+use crate::params::{FEEDER_FOLLOWERS, LEAST_FEEDERS, QUIET_BATCH, WINDOW};
 use crate::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelSet, Scope};
 use crate::receipts::ReceiptChecksums;
 use crate::recovery::{Countersigned, Enacted, OWNER};
@@ -252,10 +252,16 @@ impl Ledger {
         self.councils().any(|council| council.is_feeder(member))
     }
 
+    /// Whether a member sits on such a council.
+    pub fn has_seat(&self, member: PeerId) -> bool {
+        self.councils().any(|council| council.seat_of(member).is_some())
+    }
+
     /// Whether a member may be a feeder's child. Its lot decides, so liars cannot take all those places, and
     /// a new council leaves the rest of the trees as they are.
     pub fn may_follow_feeders(&self, member: PeerId) -> bool {
-        let places = (FEEDER_FOLLOWERS * FEEDERS) as u64;
+        let feeders = self.terms[1].council.feeders().len().max(LEAST_FEEDERS);
+        let places = (FEEDER_FOLLOWERS * feeders) as u64;
         // In so small a world all the strong lines may be hubs and feeders.
         let has_room_for_all = self.roster.listed() as u64 <= places / 2;
         self.roster.find(member).is_some_and(|(_, it)| {
@@ -453,6 +459,7 @@ impl Ledger {
 
     /// Evicts the silent, and fixes the council of the term after next.
     fn end_term(&mut self) {
+        self.succession.version = self.version();
         if self.version() >= LedgerVersion::V1 {
             self.succession.hub_lot.begin(self.terms[1].council.seed);
         }

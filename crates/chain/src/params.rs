@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::CouncilSettings;
+use crate::types::{CouncilSettings, LedgerVersion};
 
 /// How many rounds can be open at once. About ten usually are.
 pub const WINDOW: u64 = 32;
@@ -151,8 +151,8 @@ const ALL_COLLECT_BEHIND_NAT: [usize; 2] = [6, 16];
 const SEATS_PER_HOME_HUB: usize = 24;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
-/// How many feeders the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
-pub const FEEDERS: usize = 32;
+/// The trees have at least this many feeders. A region with a fourteenth of the peers then has one, nine times in ten.
+pub const LEAST_FEEDERS: usize = 32;
 /// For each feeder, about this many members may be a feeder's child if their lines are strong.
 pub(crate) const FEEDER_FOLLOWERS: usize = 16;
 /// How many of the hubs that admit a parcel pass it to each feeder.
@@ -216,6 +216,12 @@ pub fn hubs_beside_feeders(hubs: usize, strong: usize, members: usize) -> usize 
     let spared = strong - strong.div_ceil(3);
     let are_enough = spared >= LEAST_HUBS.max(members.div_ceil(MEMBERS_PER_SCARCE_HUB));
     if are_enough { hubs.min(spared) } else { hubs }
+}
+
+/// How many feeders so many hubs serve. Each hub then sends them one and a half times the stream, and the largest
+/// council has a place for every seat within two hops of a feeder.
+pub fn feeders(version: LedgerVersion, hubs: usize) -> usize {
+    if version < LedgerVersion::V3 { LEAST_FEEDERS } else { (hubs * 3 / 4).max(LEAST_FEEDERS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

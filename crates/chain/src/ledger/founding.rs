@@ -36,6 +36,7 @@ impl Ledger {
     ) -> Self {
         let (roster, mut succession) =
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
+        succession.version = version;
         let anchor = Anchor { chain: prefix(seed), recovered: None };
         let term = Term { anchor, council: succession.draw(&roster, *seed) };
         let mut small_councils = SmallCouncils::default();

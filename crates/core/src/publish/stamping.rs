@@ -39,6 +39,8 @@ const MAX_BACKLOG_ROUNDS: u32 = 2;
 const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
 /// A clock that gains this much at once has missed some of the world's time. Delays explain less.
 const CLOCK_JUMP_ROUNDS: u32 = 4;
+/// A call that comes this long after the last will seldom have company in its round.
+const SELDOM_ROUNDS: f64 = 1.5;
 /// A client that is over its share is told to wait this long.
 const CLIENT_RETRY_ROUNDS: u32 = 4;
 
@@ -50,6 +52,8 @@ pub(crate) struct Publishing {
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
     stamped: Time,
+    /// When it last took a call.
+    called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
 }
@@ -69,6 +73,7 @@ impl Publishing {
             clients: ClientShares::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
+            called: Time(0),
             must_rescue: false,
         }
     }
@@ -140,6 +145,12 @@ impl Publishing {
         self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
         let clock = cx.net.budget.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
+        // What leaves early has time to be mended on its way, and a peer that seldom calls saves no signature by waiting.
+        let pause = cx.net.now.since(std::mem::replace(&mut self.called, cx.net.now));
+        let is_seldom = pause >= cx.net.round.mul_f64(SELDOM_ROUNDS);
+        if is_seldom && spread.gossip().ingress.is_in_use() && !cx.net.budget.is_sluggish() {
+            self.publisher.hurry();
+        }
         cx.ticks.by(cx.net.now);
         Ok(())
     }

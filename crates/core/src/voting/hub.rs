@@ -232,8 +232,8 @@ impl Voting {
             }
             let council = &ledger.term(open.round).council;
             let cutoff = open.cutoff(net, clock);
-            // The round waits for its last parcel, so the earlier ones can wait for company.
-            if net.now >= cutoff || open.admissions.sharing.is_full() {
+            // Parcels wait for company only where packets are dear.
+            if net.now >= cutoff || !net.budget.is_sluggish() || open.admissions.sharing.is_full() {
                 open.admissions.sharing.pass(net, (ledger, hubs), open.round);
             }
             if net.now < cutoff {

@@ -129,7 +129,7 @@ fn of_blobs() -> Vec<Message> {
     use murmuration_core::{BlobOffer, Identity, World};
     let offer =
         BlobOffer::sign(&World::new(PeerId([1; 32])), &Identity::from_secret([2; 32]), [8; 32]);
-    vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32])]
+    vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32]), Message::AskParents]
 }
 
 fn packed_by_hand() -> Vec<Frame<'static>> {
@@ -145,7 +145,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         uplink: 167,
         mean_uplink: 174,
         lag: 3,
-        least_uplink: 150,
+        least_claim: 150,
         delay: 9,
         doublings: 1,
     };

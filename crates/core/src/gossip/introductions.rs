@@ -1,0 +1,93 @@
+//! Finding a parent near the top of a [tree](super::tree).
+//!
+//! The trees have *tiers*: the feeders, the members that may follow those, the seats, and the rest. Each tier has
+//! places for the next, but a peer's links are a sample of the whole world, and seldom include a near peer of the tier
+//! above. A hub knows many, since they have chosen it. So a peer that lags asks a near hub to introduce it to some.
+//!
+//! Lots fill the tiers, and a hub picks among a tier at random, so no claim wins a liar more introductions. One is only a
+//! hint: the peer judges the link as it does any other.
+
+use std::time::Duration;
+
+use crate::chain::ledger::Ledger;
+use crate::gossip::proximity::try_out;
+use crate::net::Net;
+use crate::net::hubs::Hubs;
+use crate::params::INGRESS_HUBS;
+use crate::types::{Contact, PeerId, Time};
+use crate::wire::Message;
+
+/// How many peers it tries after each answer. About three in four have a place with the lag of their tier.
+const TRIES: usize = 3;
+/// A hop to a peer that is as near as the nearest hub adds at most this much to a lag, besides the path.
+const HOP_ROUNDS: f64 = 0.18;
+/// The pause between two questions grows from the first to the second while the peer lags.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(32));
+
+/// How many hops a member should be from a feeder.
+fn tier(ledger: &Ledger, id: PeerId) -> u32 {
+    let ranks = [Ledger::is_feeder, Ledger::may_follow_feeders, Ledger::has_seat];
+    ranks.iter().take_while(|has_rank| !has_rank(ledger, id)).count() as u32
+}
+
+#[derive(Default)]
+pub(crate) struct Introductions {
+    due: Time,
+    pause: Duration,
+    asked: Option<PeerId>,
+}
+
+impl Introductions {
+    /// Asks a hub if this peer lags more than its tier should. Call this once a round.
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, hubs: &Hubs) {
+        let council = &ledger.term(ledger.head + 1).council;
+        if net.now < self.due || !council.has_ingress() || net.budget.is_sluggish() {
+            return;
+        }
+        let ranked = hubs.ranked(net, council).into_iter().map(|(_, id)| id);
+        let near = Vec::from_iter(ranked.filter(|&id| id != hubs.me).take(INGRESS_HUBS));
+        let Some(trip) = near.iter().filter_map(|&id| hubs.distance(id)).min() else { return };
+        // A follower for which no feeder has room is a seat's equal.
+        let hop = trip / 2 + net.round.mul_f64(HOP_ROUNDS);
+        let goal = hop * (2 * tier(ledger, hubs.me).max(2) + 1) / 2;
+        if net.lag.is_some_and(|lag| lag <= goal) {
+            (self.due, self.pause) = (net.now + PAUSE.0, self.pause / 2);
+            return;
+        }
+        self.pause = (self.pause * 3 / 2).clamp(PAUSE.0, PAUSE.1);
+        self.due = net.now + self.pause;
+        self.asked = net.rng.choice(near);
+        if let Some(hub) = self.asked {
+            net.send_message(hub, ledger.roster.address(hub), Message::AskParents);
+        }
+    }
+
+    /// Takes a hub's answer.
+    pub fn on_answer(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        (me, from): (Contact, PeerId),
+        peers: &[PeerId],
+    ) {
+        if self.asked.take_if(|asked| *asked == from).is_some() {
+            let above = peers.iter().filter(|&&id| is_above(ledger, id, me.id));
+            try_out(net, me, above.filter_map(|&id| ledger.roster.address(id)), TRIES);
+        }
+    }
+}
+
+/// Whether a member should have a place for the `asker`.
+fn is_above(ledger: &Ledger, id: PeerId, asker: PeerId) -> bool {
+    tier(ledger, id) + 1 == tier(ledger, asker).max(2)
+        && ledger.roster.find(id).is_some_and(|(_, it)| it.is_strong())
+        && !ledger.councils().any(|it| it.is_hub(id))
+}
+
+/// Introduces a peer to some of this hub's subscribers.
+pub(crate) fn answer(net: &mut Net, (ledger, hubs): (&Ledger, &Hubs), to: PeerId) {
+    let above = hubs.subscribers().filter(|&id| id != to && is_above(ledger, id, to));
+    let mut peers = net.rng.choose_multiple(above, 2 * TRIES);
+    net.rng.shuffle(&mut peers);
+    net.send_message(to, None, Message::Neighbours(peers));
+}
