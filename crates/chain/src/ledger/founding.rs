@@ -38,7 +38,7 @@ impl Ledger {
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
         succession.version = version;
         let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed) };
+        let term = Term { anchor, council: succession.draw(&roster, *seed), version };
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
         let mut ledger = Self {

@@ -164,10 +164,6 @@ impl Children {
         children.iter().filter(|id| !before.contains(id)).for_each(|&id| net[id].heartbeat_soon());
         let weakest = children.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
         self.least_claim = if children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
-        let is_awaited = |id: &LinkId| {
-            self.is_feeder || crate::chain::t!("tailall", 0) > 0 || ledger.has_seat(net[*id].peer)
-        };
-        self.awaited = children.iter().copied().filter(is_awaited).collect();
         self.served = children;
         self.served.extend(self.dismissed.iter().map(|&(id, _)| id));
     }

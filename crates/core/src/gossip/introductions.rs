@@ -91,3 +91,77 @@ pub(crate) fn answer(net: &mut Net, (ledger, hubs): (&Ledger, &Hubs), to: PeerId
     net.rng.shuffle(&mut peers);
     net.send_message(to, None, Message::Neighbours(peers));
 }
+
+#[cfg(all(test, feature = "lab"))]
+mod tests {
+    use super::*;
+    use crate::io::output::Output;
+    use crate::types::rng::Rng;
+    use crate::wire::{Frame, Line, Ping};
+
+    /// A world with all four tiers, in which two lines of three are strong.
+    fn world() -> (Ledger, Vec<Contact>) {
+        let lines = [Line::Strong, Line::Strong, Line::Ordinary].into_iter().cycle();
+        let ledger = Ledger::of(2600).with_lines(lines.take(2600));
+        let members = ledger.roster.members().map(|(_, it)| it.contact).collect();
+        (ledger, members)
+    }
+
+    #[test]
+    fn a_hub_introduces_only_strong_subscribers_of_the_tier_above_and_a_peer_tries_no_others() {
+        let (ledger, members) = world();
+        let council = &ledger.term(ledger.head + 1).council;
+        let mut tiers = [0; 4];
+        for seed in 0..40 {
+            let (mut rng, hub) = (Rng::with_seed(seed), council.hub_ids().next().unwrap());
+            let mut net = Net::new(Time(0), Duration::from_millis(100), seed);
+            let mut hubs = Hubs::new(hub);
+            let cell = rng.choose_multiple(members.iter().map(|it| it.id), 100);
+            let ping = Ping { subscribes: true, ..Ping::default() };
+            cell.iter().for_each(|&id| _ = hubs.on_ping(&net, (id, Some(true)), ping));
+            let asker = *rng.choice(&members).unwrap();
+            let is_fit = |id: PeerId| {
+                let has_rank = match tier(&ledger, asker.id) {
+                    3 => council.seat_of(id).is_some(),
+                    _ => ledger.may_follow_feeders(id),
+                };
+                let is_strong = ledger.roster.find(id).unwrap().1.is_strong();
+                has_rank && is_strong && !council.is_hub(id) && !council.is_feeder(id)
+            };
+            tiers[tier(&ledger, asker.id) as usize] += 1;
+
+            answer(&mut net, (&ledger, &hubs), asker.id);
+            let Some(Output::Send { datagram, .. }) = net.poll_output() else { panic!() };
+            let Some(Ok(Frame::Message(Message::Neighbours(named)))) =
+                Frame::parse(&datagram).next()
+            else {
+                panic!()
+            };
+            assert!(named.len() >= TRIES, "seed {seed}");
+            assert!(named.iter().all(|&id| is_fit(id) && cell.contains(&id)), "seed {seed}");
+
+            let mut introductions = Introductions { asked: Some(hub), ..Default::default() };
+            introductions.on_answer(&mut net, &ledger, (asker, asker.id), &named);
+            assert_eq!(net.links().count(), 0, "it has not asked that peer");
+            // A lying hub names anyone, and again.
+            introductions.on_answer(&mut net, &ledger, (asker, hub), &cell);
+            introductions.on_answer(&mut net, &ledger, (asker, hub), &cell);
+            assert_eq!(net.links().count(), TRIES);
+            assert!(net.links().all(|(_, link)| is_fit(link.peer)), "seed {seed}");
+        }
+        assert!(tiers[1..].iter().all(|&askers| askers > 0), "{tiers:?}");
+    }
+
+    #[test]
+    fn a_seat_on_a_slow_line_comes_before_a_fast_member_except_at_a_feeder() {
+        let (ledger, members) = world();
+        let of_tier = |it| members.iter().find(|id| tier(&ledger, id.id) == it).unwrap().id;
+        let [feeder, follower, seat, member] = [0, 1, 2, 3].map(of_tier);
+        let claims = |parent| {
+            [(seat, 140), (member, 200)]
+                .map(|it| super::super::children::claim(&ledger, parent, it))
+        };
+        assert!(claims(follower)[0] > claims(follower)[1]);
+        assert!(claims(feeder)[0] < claims(feeder)[1]);
+    }
+}
