@@ -95,6 +95,7 @@ pub(crate) fn answer(net: &mut Net, (ledger, hubs): (&Ledger, &Hubs), to: PeerId
 #[cfg(all(test, feature = "lab"))]
 mod tests {
     use super::*;
+    use crate::gossip::children::claim;
     use crate::io::output::Output;
     use crate::types::rng::Rng;
     use crate::wire::{Frame, Line, Ping};
@@ -157,10 +158,7 @@ mod tests {
         let (ledger, members) = world();
         let of_tier = |it| members.iter().find(|id| tier(&ledger, id.id) == it).unwrap().id;
         let [feeder, follower, seat, member] = [0, 1, 2, 3].map(of_tier);
-        let claims = |parent| {
-            [(seat, 140), (member, 200)]
-                .map(|it| super::super::children::claim(&ledger, parent, it))
-        };
+        let claims = |parent| [(seat, 140), (member, 200)].map(|it| claim(&ledger, parent, it));
         assert!(claims(follower)[0] > claims(follower)[1]);
         assert!(claims(feeder)[0] < claims(feeder)[1]);
     }
