@@ -99,6 +99,8 @@ impl Children {
 
     /// Pushes those parcels. Call this in every tick.
     pub fn push(&mut self, net: &mut Net) {
+        // A child that has another parent gets everything twice until this.
+        self.served.retain(|&id| net[id].heartbeat.flags.wants_feed);
         self.outflow.send(net, &self.served);
     }
 

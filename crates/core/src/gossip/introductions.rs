@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::chain::ledger::Ledger;
 use crate::gossip::proximity::try_out;
+use crate::gossip::tree::may_climb;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::params::INGRESS_HUBS;
@@ -41,7 +42,7 @@ impl Introductions {
     /// Asks a hub if this peer lags more than its tier should. Call this once a round.
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, hubs: &Hubs) {
         let council = &ledger.term(ledger.head + 1).council;
-        if net.now < self.due || !council.has_ingress() || net.budget.is_sluggish() {
+        if net.now < self.due || !council.has_ingress() || !may_climb(net, ledger) {
             return;
         }
         let ranked = hubs.ranked(net, council).into_iter().map(|(_, id)| id);
