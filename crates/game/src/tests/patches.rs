@@ -94,7 +94,7 @@ fn a_patch_is_refused_if_its_rules_could_not_use_an_entry() {
         class(&format!(
             r#"static version = {version}; static tables = [{tables}]; land = {{}}; names = {{}}; map = [];
             start() {{
-              for (let at = 0; at < 30000; at++) this.land[at] = this.map.push(1, 2, 3);
+              for (let at = 0; at < 300000; at++) this.land[at] = this.map.push(1, 2, 3);
               this.names["😀"[0]] = this.names.ann = 1;
             }}
             {more}"#
@@ -150,19 +150,19 @@ fn a_patch_reaches_more_topics_than_its_peer_takes_events_at_once() {
 }
 
 #[test]
-fn known_issue_a_patch_is_taken_although_no_rule_could_use_its_long_fractions() {
+fn a_patch_is_refused_if_no_rule_could_use_its_long_fractions() {
     let [old, new] = ["'roots'", ""].map(|tables| {
         class(&format!(
             "static tables = [{tables}]; static moves = {{ add: [] }}; roots = {{}};
-            start() {{ for (let at = 0; at < 8000; at++) this.roots[at] = Math.sqrt(at); }}
+            start() {{ for (let at = 0; at < 100000; at++) this.roots[at] = Math.sqrt(at); }}
             add() {{ this.roots[0]++; }}"
         ))
     });
     let (mut town, ann, _) = pair(&old);
-    assert_eq!(town.activate(ann, &new, false), Outcome::Taken);
+    assert_refused(town.activate(ann, &new, false), "static tables");
     add(&mut town, ann, 1);
     town.converge();
-    assert_refused(town.peers[ann].outcomes.last().unwrap().1.clone(), "of the field roots");
+    assert_eq!(town.read(ann, &["roots", "0"]), 1);
 }
 
 #[test]
@@ -176,6 +176,24 @@ fn a_world_whose_start_fails_goes_on_under_mended_rules() {
     assert_eq!(town.activate(ann, &VERSIONS[0], false), Outcome::Taken);
     town.converge();
     assert_eq!(town.read(bob, &["sum"]), 2);
+}
+
+#[test]
+fn an_exporter_that_was_away_is_told_of_a_rescue_from_the_beginning_that_gives_the_same_news() {
+    let (mut town, ann, bob) = pair(&VERSIONS[0]);
+    let (id, file) = town.modules.pop_first().unwrap();
+    town.peers[bob].own.modules.insert(id, Some(file));
+    add(&mut town, bob, 3);
+    town.run_until(|it| {
+        it.read(bob, &["sum"]) == 3 && it.peers[ann].waits_for(Wait::Rules).is_some()
+    });
+    let after = Some(town.peers[bob].screen.cursor);
+    assert_eq!(town.activate(ann, &VERSIONS[1], true), Outcome::Taken);
+    town.converge();
+    assert_eq!(town.read(bob, &["sum"]), 30);
+    let exporter = town.join_with(3, &Opening { after, ..Opening::default() });
+    town.run_until(|it| it.peers[exporter].error.is_some() || it.peers[exporter].screen.is_ready);
+    assert!(matches!(town.peers[exporter].error, Some(crate::GameError::NewsLost(_))));
 }
 
 #[test]
