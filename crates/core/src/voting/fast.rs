@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::council::seat::Support;
 use crate::order::ballot::Ballot;
 use crate::order::window::Window;
+use crate::params::WINDOW;
 use crate::replica::Replica;
 use crate::types::{PeerId, Round};
 use crate::vote::Memory;
@@ -26,16 +27,26 @@ pub(super) fn claim(window: &Window, statement: &Statement, memory: Memory) -> M
 }
 
 impl Voting {
-    /// What this seat does toward a fast proof in a round of this term, of which it has this `memory`.
-    pub(super) fn support(&self, term: &Term, memory: Memory) -> Support {
+    /// What this seat does toward a fast proof in a round and its term, of which it has this `memory`.
+    pub(super) fn support(&self, (round, term): (Round, &Term), memory: Memory) -> Support {
         if !term.has_fast_proofs() || !term.council.has_ingress() {
             Support::None
         } else if memory != Memory::Sure {
             Support::Release
-        } else if self.is_asked_to_hold {
+        } else if self.is_asked_to_hold && round >= self.holds_from {
             Support::Hold
         } else {
             Support::Back
+        }
+    }
+
+    /// Takes a new proof. A contested round may have had to release its seats, so none is bound for a while, whatever its hub says.
+    pub(super) fn review_holding(&mut self, proof: &Statement, is_hub: bool) {
+        if proof.attempt > 0 {
+            self.holds_from = self.holds_from.max(proof.round + WINDOW);
+        }
+        if is_hub {
+            self.is_asked_to_hold = self.exchange.asks_to_hold();
         }
     }
 
@@ -61,7 +72,7 @@ impl Voting {
         held
     }
 
-    /// Takes a sum that may help to release this seat. While a first attempt lasts, only its collector can make it check one.
+    /// Takes a sum that may help to release this seat.
     pub fn on_dissent(
         &mut self,
         cx: &mut Context,
@@ -81,9 +92,10 @@ impl Voting {
             return;
         };
         let is_collector = from == cx.me || self.exchange.relies_on(&cx.net, council, from);
-        let lacks = |round: &Round| {
-            let open = window.open(*round).filter(|it| is_collector || it.attempt() > 0);
-            open.is_some_and(|it| it.lacks_dissent(statement, &signers))
+        let lacks = |&round: &Round| {
+            window
+                .open(round)
+                .is_some_and(|it| it.lacks_dissent((statement, &signers), is_collector))
         };
         let rounds = Vec::from_iter(statement.rounds().filter(lacks));
         if rounds.is_empty() {

@@ -91,7 +91,7 @@ impl Voting {
             }
             let timing = cx.timing.for_round(duty == Duty::Quiet);
             open.gather(&mut cx.net, ledger, &mut cx.notary, timing);
-            open.support(self.support(ledger.term(round), restart.fence().memory(round)));
+            open.support(self.support((round, ledger.term(round)), restart.fence().memory(round)));
             match duty {
                 _ if open.proof.is_some() => outlook.repair(cx, ledger, catchup, open),
                 Duty::None => {}

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
-use murmuration_core::wire::{Frame, Line, Message, Sum};
-use murmuration_core::{LedgerVersion, Round};
+use murmuration_core::wire::{Frame, Line, Message, Signers, Span, Statement, Sum};
+use murmuration_core::{LedgerVersion, Round, Scheme};
 
+use crate::forgery::tell;
 use crate::steps::status;
 use crate::village::Village;
 
@@ -199,6 +200,67 @@ fn seats_that_hold_two_sets_release_each_other_after_losing_a_third_or_after_a_p
         assert!(village.accepts(peers[0], "another"));
         village.assert_one_world(peers.into_iter());
     }
+}
+
+/// The 66 bear 6 liars, and a release takes 14 seats.
+#[test]
+fn a_seat_checks_few_sums_of_dissent_and_only_enough_true_ones_release_it() {
+    let (mut village, _, others) = town(LedgerVersion::NEWEST);
+    let votes = Rc::new(RefCell::new(BTreeMap::new()));
+    let noted = votes.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if let Frame::Message(Message::Vote { vote, .. }) = frame {
+            if vote.statement.digest != Digest([0; 32]) {
+                let Statement { step, .. } = vote.statement;
+                noted
+                    .borrow_mut()
+                    .entry((from, step, vote.statement.last_round()))
+                    .or_insert((to, vote.statement));
+            }
+            *frame = LOST;
+        }
+    }));
+    village.publish(others[0], "a trade").unwrap();
+    let has_voted = |seat: usize| {
+        votes.borrow().iter().find(|it| it.0.0 == seat && it.0.1 == Step::Prevote).map(|it| *it.1)
+    };
+    while !others.iter().all(|&it| has_voted(it).is_some()) {
+        village.run(0.01);
+    }
+    village.run(0.05);
+    let (round, (_, held)) =
+        (has_voted(others[0]).unwrap().1.last_round(), has_voted(others[0]).unwrap());
+    let statement =
+        Statement { round, span: Span::ONE, step: Step::Release, digest: Digest::NONE, ..held };
+    let sign =
+        |&it: &usize| village.with(it, |peer, _| peer.sign_vote(statement, Memory::Sure)).unwrap();
+    let dissent = Vec::from_iter(others[20..34].iter().map(sign));
+    let sum = |signed: &[Sum], listed: &[Sum]| Sum {
+        statement,
+        signers: Signers::pack(listed.iter().flat_map(|it| it.signers.unpack(SIZE).unwrap()))
+            .unwrap(),
+        signature: Scheme::Insecure.sum(signed.iter().map(|it| it.signature)).unwrap(),
+    };
+    let mut checks = |seat: usize, from: Option<usize>, sums: &[Sum]| {
+        let before = village.with(seat, |peer, _| peer.signature_us());
+        for sum in sums {
+            let from = from.unwrap_or(has_voted(seat).unwrap().0);
+            tell(&mut village, from, seat, &Frame::Message(Message::Dissent(sum.clone().into())));
+        }
+        (village.with(seat, |peer, _| peer.signature_us()) - before) / 1125
+    };
+    assert_eq!(checks(others[1], Some(others[20]), &dissent), 0);
+    assert_eq!(checks(others[1], None, &dissent), 4);
+    assert_eq!(checks(others[2], None, &[sum(&dissent[1..], &dissent)]), 1);
+    assert_eq!(checks(others[3], None, &[sum(&dissent[1..], &dissent[1..])]), 1);
+    assert_eq!(
+        checks(others[4], None, &[sum(&dissent[1..], &dissent[1..]), dissent[0].clone()]),
+        2
+    );
+    village.run(2.0);
+    let backed =
+        [1, 2, 3, 4].map(|it| votes.borrow()[&(others[it], Step::Release, round)].1.digest);
+    assert_eq!(backed, [held.digest, held.digest, held.digest, Digest::NONE]);
 }
 
 #[test]

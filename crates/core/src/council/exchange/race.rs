@@ -32,7 +32,7 @@ const LAG_MARGIN_ROUNDS: f64 = 0.4;
 const LAG_MEMORY_ROUNDS: u32 = 64;
 /// With enough backers, a certificate is kept for so many rounds' time in all. A precommit would wait for its set as
 /// a holder does, so this loses nothing unless seats have to fetch that.
-const HOLDERS_PATIENCE_ROUNDS: f64 = 2.5;
+const LONGEST_PATIENCE_ROUNDS: f64 = 2.5;
 /// A collector passes its seats' second prevotes on at once when so many in a hundred hold the set. A quorum is at most 59.
 const HOLDERS_PERCENT: usize = 70;
 /// Failing that, it waits so many rounds for more of them: before half hold it, and after.
@@ -102,7 +102,7 @@ impl Count {
             return None;
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
-        let patience = record.lag + waits(LAG_MARGIN_ROUNDS);
+        let patience = (record.lag + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
         let deadline = (record.probation == 0 && !self.certified).then(|| net.now + patience);
         let begun = Race { began: net.now, has_backers: false, deadline, is_over: false };
         let race = self.race.get_or_insert(begun);
@@ -110,9 +110,12 @@ impl Count {
             let lag = net.now.since(race.began);
             let probation = PROBATION_ROUNDS[0] * u32::from(lag > patience);
             record.probation = record.probation.max(probation);
-            record.lag = lag.max(record.lag - record.lag / LAG_MEMORY_ROUNDS);
+            // Only a lag that has beaten the precommits counts, or liars could stretch it a little in each round.
+            if race.deadline.is_none() {
+                record.lag = lag.max(record.lag - record.lag / LAG_MEMORY_ROUNDS);
+            }
             race.deadline =
-                race.deadline.map(|it| it.max(race.began + waits(HOLDERS_PATIENCE_ROUNDS)));
+                race.deadline.map(|it| it.max(race.began + waits(LONGEST_PATIENCE_ROUNDS)));
         }
         let is_fast = thresholds.is_fast(turnout);
         let sum = is_fast.then(|| self.tally.certificate(Step::Fast, council, notary))??;

@@ -28,7 +28,7 @@ pub(super) struct Plea {
 }
 
 impl Exchange {
-    /// Notes that a seat backs a set in a round whose first attempt has failed.
+    /// Notes that a seat backs a set, in a round whose first attempt this peer knows to have failed.
     pub(super) fn plead(&mut self, net: &Net, seat: PeerId, round: Round, backed: Digest) {
         let is_fresh = |then| net.now.since(then) < net.duration(timeouts::RESEND_SUM);
         let plea = self.pleas.entry((round, seat)).or_insert(Plea { backed, answered: None });

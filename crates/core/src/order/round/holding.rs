@@ -6,13 +6,15 @@ use super::OpenRound;
 use crate::chain::council::Council;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signer, Statement};
-use crate::council::seat::Support;
+use crate::council::seat::{Seat, Support};
 use crate::order::suggestion::Choice;
 use crate::order::timing::HASTY_ATTEMPTS;
 use crate::vote::{Attempt, Digest};
 
 /// A seat that has no reason to think that any other is bound signs releases from this attempt on.
 const LATE_RELEASE_ATTEMPT: Attempt = HASTY_ATTEMPTS + 1;
+/// How many sums of dissent it checks in attempt 0.
+const FIRST_SUMS: u32 = 4;
 
 impl OpenRound {
     /// Sets what its seat does toward a fast proof, and has it hold its set if that is due.
@@ -59,22 +61,36 @@ impl OpenRound {
         Self::can_suggest(&set).then_some(Choice::Set(set))
     }
 
-    /// Whether a sum would show its seat some more who dissent from the set that it backs.
-    pub fn lacks_dissent(&self, statement: &Statement, signers: &[Signer]) -> bool {
-        let backed = self.seat.as_ref().and_then(|it| it.voter().backed());
-        let is_new =
-            |signer: &Signer| self.dissent.get(&signer.seat).is_none_or(|&it| signer.memory < it);
+    /// Whether a sum would show its seat some more who dissent from the set that it backs, and is worth checking.
+    /// Liars can send their true votes one by one, so a seat checks only a few sums, and more in each attempt.
+    pub fn lacks_dissent(
+        &self,
+        (statement, signers): (&Statement, &[Signer]),
+        is_from_collector: bool,
+    ) -> bool {
+        let Some(voter) = self.seat.as_ref().map(Seat::voter) else { return false };
+        let backed = voter.held().or(voter.backed().filter(|_| voter.attempt() > HASTY_ATTEMPTS));
+        let turns = if is_from_collector {
+            voter.attempt().saturating_add(1)
+        } else {
+            voter.attempt().saturating_sub(1)
+        };
+        let is_new = |signer: &Signer| {
+            self.dissent.seats.get(&signer.seat).is_none_or(|&it| signer.memory < it)
+        };
         self.proof.is_none()
+            && self.dissent.sums < FIRST_SUMS.saturating_mul(turns.saturating_pow(3))
             && backed.is_some_and(|backed| statement.dissents_from(self.round, backed))
             && signers.iter().any(is_new)
     }
 
     /// Takes the signers of such a sum, which has been checked, and frees its seat once they make a release.
     pub fn on_dissent(&mut self, council: &Council, signers: &[Signer]) {
+        self.dissent.sums += 1;
         for &Signer { seat, memory, .. } in signers {
-            self.dissent.entry(seat).and_modify(|it| *it = memory.min(*it)).or_insert(memory);
+            self.dissent.seats.entry(seat).and_modify(|it| *it = memory.min(*it)).or_insert(memory);
         }
-        if council.thresholds().is_release(self.dissent.values().copied().collect())
+        if council.thresholds().is_release(self.dissent.seats.values().copied().collect())
             && let Some(seat) = &mut self.seat
             && let Some(backed) = seat.voter().backed()
         {
