@@ -14,11 +14,10 @@ use super::{Restarts, Shared};
 use crate::engine::Order;
 use crate::outbox::Outbox;
 use crate::player::Player;
+use crate::prediction::FRAME_STEPS;
 use crate::screen::Screen;
 use crate::{Cursor, GameError, MoveId, News, Notice, Opening, View, lock, millis};
 
-/// The screen predicts its newest moves itself, and begins none after so many steps, which take a few milliseconds.
-const FRAME_STEPS: u64 = 30_000_000;
 /// A module's deepest calls need 2 MiB.
 const STACK_BYTES: usize = 8 << 20;
 
@@ -47,6 +46,17 @@ impl JsonSession {
     /// The game on this peer. It goes on from its last snapshot, and sends what is left in its outbox.
     pub fn open(node: Node, opening: Opening) -> Result<Self, GameError> {
         Self::start(node, opening, true, Arc::default())
+    }
+
+    /// The same for a program that looks at the state only when it [is in step](Self::is_in_step). The rules then
+    /// keep no state for each piece of news, which saves about a fifth of their time.
+    pub fn open_in_batches(node: Node, opening: Opening) -> Result<Self, GameError> {
+        Self::start(node, opening, false, Arc::default())
+    }
+
+    /// Whether the program has been given all the news that has led to the state.
+    pub fn is_in_step(&self) -> bool {
+        self.screen.is_between_batches()
     }
 
     /// Unless it `is_stepwise`, the state is in step with the news only after each update.
