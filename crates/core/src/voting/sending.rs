@@ -1,4 +1,10 @@
 //! Sending this seat's votes, and sending them again.
+//!
+//! A timeout, a repeat and a later attempt each cost more than a first vote, which may speak for a whole batch. If every
+//! late round took those steps at once, the queues that made it late would grow, and the world would never catch up.
+//! So only the oldest few do, and each answer makes room for another.
+
+use std::time::Duration;
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
@@ -20,6 +26,9 @@ const QUEUED_PATIENCE: [u32; 2] = [2, 4];
 
 /// A vote that seems lost is repeated after this part of a seat's patience (journal 1206).
 const LOST_VOTE_PARTS: u32 = 3;
+
+/// A seat times out or repeats its votes in at most so many rounds at once. Twice as many swamp hubs on 8 Mbit/s (journal 5100).
+const MOST_OVERDUE: usize = 8;
 
 impl Voting {
     /// These votes are now durable, and may be sent.
@@ -50,7 +59,7 @@ impl Voting {
         let may_queue = may_queue || net.has_slow_relay();
         let has_room = net.backlog() < SPARE_BACKLOG
             && !(net.is_swamped() || net.budget.is_sluggish() || net.budget.is_short_of_time());
-        let first = window.first_carried();
+        let (first, mut overdue) = (window.first_carried(), 0);
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
             let is_held = !fence.may_vote(round, ledger.votes_through())
@@ -68,6 +77,9 @@ impl Voting {
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.budget.is_sluggish())];
             let patience = if is_queued { patience * times } else { patience };
+            let must_wait = overdue >= MOST_OVERDUE && !is_sealed;
+            overdue += usize::from(!is_sealed && seat.is_overdue(net.now, patience));
+            let patience = if must_wait { Duration::MAX } else { patience };
             let due = |cast, resends, seat| Ballot { round, span: Span::ONE, seat, cast, resends };
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));
             for (_, step, _) in new.iter().filter(|_| !is_sealed) {
@@ -80,7 +92,7 @@ impl Voting {
             votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
             // A full window of repeats would only make the queue longer that holds up the votes.
             // And while no round gets a certificate, the first vote's repeats do to find a quorum again.
-            if round > first && (net.backlog() > patience / 2 || is_silent) {
+            if must_wait || (round > first && (net.backlog() > patience / 2 || is_silent)) {
                 continue;
             }
             // Where a quorum has no votes to spare, one that is lost holds up the world, so its timeout does not
@@ -105,7 +117,9 @@ impl Voting {
                 casts.into_iter().filter(|_| !is_sealed).map(|it| due(it, resends, number)),
             );
             // A seat that has the proof and not the set shows the proof to those that have the set.
-            for certificate in open.certificates().filter(|_| open.outcome().is_none()) {
+            // Its collector nearly always has any other certificate, so the first repeat goes without.
+            let shows = open.outcome().is_none() && (is_sealed || resends > 1);
+            for certificate in open.certificates().filter(|_| shows) {
                 self.exchange.send_up(
                     net,
                     &ledger.term(round).council,

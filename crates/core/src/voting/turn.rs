@@ -31,8 +31,6 @@ struct Outlook {
     first: Round,
     /// The seat casts no vote up to this round, since the world goes on without it.
     passed: Round,
-    /// The far side of a cut may be a round ahead, and wait with parcels for a round that seems empty here.
-    has_no_lulls: bool,
     relies_on_replay: bool,
     /// Peers may differ on who is barred.
     unsettled: bool,
@@ -127,8 +125,6 @@ impl Voting {
     ) -> Outlook {
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let (abstains, head_elsewhere) = (Self::abstains(cx, replica), replica.head_elsewhere());
-        let has_no_lulls =
-            replica.ledger().head < replica.held_through() && replica.window().next().joins_votes();
         let (ledger, clock, window) = replica.split();
         let (net, stable_age) = (&mut cx.net, cx.timing.stable_age);
         let current = clock.read(net.now).0;
@@ -164,7 +160,6 @@ impl Voting {
                 false if cx.progress.is_stalled(net) => ledger.head,
                 false => head_elsewhere,
             },
-            has_no_lulls,
             relies_on_replay,
             unsettled,
             trusts_hubs: !hubs.are_failing(),
@@ -206,7 +201,7 @@ impl Outlook {
             |it: &&OpenRound| it.ended.is_none_or(|end| net.now.since(end) < net.time_to_seal());
         if !window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
             || round <= self.passed
-            || (!self.has_no_lulls && window.is_postponed(round, net.now, cx.timing.stable_age))
+            || window.is_postponed(round, net.now, cx.timing.stable_age)
         {
             Duty::None
         } else if window.is_quiet(round) {

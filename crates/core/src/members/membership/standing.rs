@@ -176,6 +176,7 @@ impl Membership {
 
     /// Signs a hello if one is due, once this peer knows which rounds are open.
     pub fn greet(&mut self, cx: &mut Context, replica: &Replica, fence: &Fence) -> Option<Parcel> {
+        let is_moving = cx.progress.advanced().is_some() && !cx.is_stalled();
         let net = &mut cx.net;
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let head_elsewhere = replica.head_elsewhere();
@@ -199,7 +200,7 @@ impl Membership {
         let is_due = has_listened
             && (!fence.is_known() || is_suspected || ends_a_lull)
             && (is_level || is_suspected);
-        is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level)))?
+        is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level, is_moving)))?
     }
 
     /// Whether a round still needs this leaving peer's vote, or its links have yet to seal the last that did.

@@ -127,7 +127,7 @@ impl OpenRound {
         // divide the seats, so each suggester starts a little early, or as soon as another has.
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
-            && (seat.is_overdue(net.now, timing.patience * 3 / 4)
+            && (seat.is_nearly_overdue(net.now)
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
