@@ -117,8 +117,8 @@ impl Voting {
                 casts.into_iter().filter(|_| !is_sealed).map(|it| due(it, resends, number)),
             );
             // A seat that has the proof and not the set shows the proof to those that have the set.
-            // Its collector nearly always has any other certificate, so the first repeat goes without.
-            let shows = open.outcome().is_none() && (is_sealed || resends > 1);
+            // A hub nearly always has any other certificate, so the first repeat goes without.
+            let shows = open.outcome().is_none() && (is_sealed || resends > 1 || !net.has_hubs);
             for certificate in open.certificates().filter(|_| shows) {
                 self.exchange.send_up(
                     net,
