@@ -28,6 +28,7 @@ delay_ms = 6
 kib_us = 3000
 handshake_us = 2000
 [[fault]]
+name = 'start'
 at_s = 0.3
 for_s = 0.1
 do.stop = { how = 'power_loss' }
@@ -102,7 +103,11 @@ fn triggers(seed: u64) -> String {
             "do.link = { up_mbit_s = 0.3 }",
         ]);
         let (at_s, for_s) = (4.0 + rng.f64(), 0.5 + 4.5 * rng.f64());
-        format!("[[fault]]\nat_s = {at_s}\nfor_s = {for_s}\n{}\n{}\n", whom.unwrap(), what.unwrap())
+        format!(
+            "[[fault]]\nname = 'trigger'\nat_s = {at_s}\nfor_s = {for_s}\n{}\n{}\n",
+            whom.unwrap(),
+            what.unwrap()
+        )
     };
     (0..=seed % 2).map(fault).collect()
 }
