@@ -27,7 +27,8 @@ const QUEUED_PATIENCE: [u32; 2] = [2, 4];
 /// A vote that seems lost is repeated after this part of a seat's patience (journal 1206).
 const LOST_VOTE_PARTS: u32 = 3;
 
-/// A seat times out or repeats its votes in at most so many rounds at once. Twice as many swamp hubs on 8 Mbit/s (journal 5100).
+/// Where hubs add up the votes, a seat times out or repeats its own in at most so many rounds at once. Twice as
+/// many swamp hubs on lines of 8 Mbit/s (journal 5100).
 const MOST_OVERDUE: usize = 8;
 
 impl Voting {
@@ -77,7 +78,7 @@ impl Voting {
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.budget.is_sluggish())];
             let patience = if is_queued { patience * times } else { patience };
-            let must_wait = overdue >= MOST_OVERDUE && !is_sealed;
+            let must_wait = net.has_hubs && overdue >= MOST_OVERDUE && !is_sealed;
             overdue += usize::from(!is_sealed && seat.is_overdue(net.now, patience));
             let patience = if must_wait { Duration::MAX } else { patience };
             let due = |cast, resends, seat| Ballot { round, span: Span::ONE, seat, cast, resends };
