@@ -89,7 +89,7 @@ impl Voting {
             }
             let timing = cx.timing.for_round(duty == Duty::Quiet);
             open.gather(&mut cx.net, ledger, &mut cx.notary, timing);
-            open.support(self.support(ledger.term(round), restart.fence().memory(round)));
+            open.support(self.support((round, ledger.term(round)), restart.fence().memory(round)));
             match duty {
                 _ if open.proof.is_some() => outlook.repair(cx, ledger, catchup, open),
                 Duty::None => {}
@@ -114,7 +114,7 @@ impl Voting {
         for (round, carrier) in riders {
             ballot::ride(window, &mut cx.stopwatch.stages, round, carrier);
         }
-        let unsealed = window.rounds_mut().filter(|it| it.proof.is_none());
+        let unsealed = window.touched_mut().filter(|it| it.proof.is_none());
         for note in unsealed.filter_map(|it| it.seat.as_mut()?.note()) {
             restart.log_votes(&mut cx.log, &mut cx.net, note);
         }
@@ -134,8 +134,7 @@ impl Voting {
         let (net, stable_age) = (&mut cx.net, cx.timing.stable_age);
         let current = clock.read(net.now).0;
         let unsettled = spread.watch(net, window, ledger, current);
-        for open in window.rounds_mut().filter(|open| open.round < current && open.ended.is_none())
-        {
+        for open in window.rounds_before_mut(current).filter(|open| open.ended.is_none()) {
             // A clock that jumped says nothing of how long the round has been over.
             let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
             open.ended = Some(clock.end_of(open.round).max(earliest));
@@ -147,7 +146,7 @@ impl Voting {
             cx.progress.excuse(net.now);
         }
         let last = |is_it: fn(&OpenRound) -> bool| {
-            window.rounds().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
+            window.touched().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
         };
         // Nothing is due in the rounds to come, unless something is known of them.
         let is_known = |it: &OpenRound| {
