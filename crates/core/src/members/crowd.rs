@@ -6,7 +6,7 @@
 //! Ethernet, a peer whose hello was left out draws its next turn from twice as many.
 
 use crate::net::Net;
-use crate::params::ALL_COLLECT;
+use crate::params::{ALL_COLLECT, WINDOW};
 use crate::types::Round;
 use crate::types::rng::Rng;
 
@@ -44,10 +44,14 @@ impl Turns {
         let next = Round(soonest.0.next_multiple_of(ROUNDS_PER_TURN));
         let turns = waiting.div_ceil(HELLOS_PER_TURN)
             * 2usize.saturating_pow(self.taken).min(WIDEST_SPREAD);
-        self.drawn.get_or_insert_with(|| next + ROUNDS_PER_TURN * rng.usize(..turns) as u64);
-        self.drawn.take_if(|&mut turn| turn <= next && next <= last_open)?;
-        self.taken += 1;
-        Some(next)
+        let draw = || next + ROUNDS_PER_TURN * rng.usize(..turns) as u64;
+        let turn = *self.drawn.get_or_insert_with(draw);
+        // Where every seal takes as long as the window, no hello is ever in good time.
+        let round = if last_open >= turn + WINDOW { next.min(last_open) } else { next };
+        (turn..=last_open).contains(&round).then(|| {
+            (self.drawn, self.taken) = (None, self.taken + 1);
+            round
+        })
     }
 }
 
@@ -81,9 +85,11 @@ mod tests {
     }
 
     #[test]
-    fn no_turn_comes_while_the_window_is_full() {
+    fn no_turn_comes_while_the_window_is_full_unless_it_always_is() {
         let (mut rng, mut turns) = (Rng::with_seed(0), Turns::default());
         assert!((33..99).all(|it| turns.take(&mut rng, 300, (Round(it), Round(32))).is_none()));
         assert_eq!(turns.take(&mut rng, 300, (Round(99), Round(100))), Some(Round(100)));
+        let is_said = |&it: &u64| turns.take(&mut rng, 300, (Round(it + 9), Round(it))).is_some();
+        assert!((100..160).find(is_said) > Some(140));
     }
 }
