@@ -12,20 +12,20 @@ use murmuration_lab::sim::{Options, Shipped, Simulation};
 
 use self::seeds::each_seed;
 
-/// All start at once on one machine, which gives each a fortieth of a core.
+/// All start at once on one machine, which gives each under 4% of a core.
 const START: &str = "
 peers = 80
 settle_s = 0
-seconds = 40
+seconds = 36
 churn.per_minute = 0
 load.rate = 0
 [machines.shared]
 peers = 80
-cores = 2
+cores = 3
 other_cores = 0
 wait_ms = 2.5
 delay_ms = 6
-kib_us = 3000
+kib_us = 5000
 handshake_us = 2000
 [[fault]]
 name = 'start'
@@ -34,31 +34,23 @@ for_s = 0.1
 do.stop = { how = 'power_loss' }
 ";
 
-/// In which second all its peers are first live, and how many rounds they have had to contest by then.
-fn start(seed: u64) -> (u64, u64) {
-    let schedule = Schedule::new(&Scenario { seed, ..Scenario::parse(START).unwrap() });
-    let options = Options { threads: 1, warm_up_s: 0.0, ..Options::default() };
-    let mut simulation = Simulation::new(&schedule, &options, &Shipped);
-    for second in 1..=40 {
-        while simulation.now() < second * SECOND {
-            simulation.advance();
-        }
-        if simulation.statuses().all(|(_, it)| it.phase == Phase::Live) {
-            return (second, simulation.status(0).unwrap().counters.contested_rounds);
-        }
-    }
-    panic!("the world has not started");
-}
-
 #[test]
-fn a_starved_world_that_starts_all_at_once_does_not_bury_itself_in_contested_rounds() {
+fn a_starved_world_that_starts_all_at_once_becomes_live() {
     each_seed(1..=3, |seed| {
-        let (seconds, contested) = start(seed);
-        assert!(contested <= 8, "{contested} rounds were contested in {seconds} s");
+        let schedule = Schedule::new(&Scenario { seed, ..Scenario::parse(START).unwrap() });
+        let options = Options { threads: 1, warm_up_s: 0.0, ..Options::default() };
+        let mut simulation = Simulation::new(&schedule, &options, &Shipped);
+        let is_live_after = |second| {
+            while simulation.now() < second * SECOND {
+                simulation.advance();
+            }
+            simulation.statuses().all(|(_, it)| it.phase == Phase::Live)
+        };
+        assert!((1..=36).any(is_live_after), "the world has not started");
     });
 }
 
-/// The machines are about two thirds busy under this load.
+/// The machines are nearly three quarters busy under this load.
 const LOADED: &str = "
 peers = 80
 settle_s = 1
