@@ -152,6 +152,11 @@ impl Spread {
         self.gossip.push(net, parcel, ledger.roster.listed());
     }
 
+    /// Tells its listeners of a parcel again.
+    pub fn announce(&self, net: &mut Net, parcel: &Parcel) {
+        self.gossip.announce(net, parcel, &[]);
+    }
+
     /// Gossips this peer's hello, unless its round has one already.
     pub fn push_hello(&mut self, net: &mut Net, replica: &mut Replica, hello: Parcel) {
         let (ledger, _, window) = replica.split();

@@ -260,6 +260,11 @@ impl Outlook {
             for parcel in open.suggest(net, (ledger, &cx.identity), timing, self.unsettled) {
                 spread.push(net, &parcel, ledger);
             }
+            // Those that were made during an outage have missed whoever was away, and would divide the seats.
+            let (attempt, age) = (open.attempt(), (net.now, timing.patience));
+            for parcel in open.suggestions.take_old(attempt, &open.pool, age) {
+                spread.announce(net, &parcel);
+            }
         }
     }
 }
