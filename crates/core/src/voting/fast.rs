@@ -7,6 +7,7 @@ use crate::chain::council::Term;
 use crate::chain::sum::{Statement, Sum};
 use crate::context::Context;
 use crate::council::seat::Support;
+use crate::net::Net;
 use crate::order::ballot::Ballot;
 use crate::order::window::Window;
 use crate::params::WINDOW;
@@ -41,12 +42,12 @@ impl Voting {
     }
 
     /// Takes a new proof. A contested round may have had to release its seats, so none is bound for a while, whatever its hub says.
-    pub(super) fn review_holding(&mut self, proof: &Statement, is_hub: bool) {
+    pub(super) fn review_holding(&mut self, net: &Net, proof: &Statement, is_hub: bool) {
         if proof.attempt > 0 {
             self.holds_from = self.holds_from.max(proof.round + WINDOW);
         }
         if is_hub {
-            self.is_asked_to_hold = self.exchange.asks_to_hold();
+            self.is_asked_to_hold = self.exchange.asks_to_hold(net);
         }
     }
 

@@ -9,7 +9,8 @@
 //! | Mostly there | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
-//! Only the last can lose time, and it ends with the first round that does. Journal 5001 has the runs.
+//! Only the last can lose time, and it ends with the first round that does. The second is the most work, so a slow
+//! world does without it. Journal 5001 has the runs.
 
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const MISSED_OF_EIGHT: u32 = 2;
 /// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
 /// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
 const PROBATION_ROUNDS: [u32; 2] = [16, 128];
+/// Seats are asked to hold their sets at least so many rounds before that.
+const NOTICE_ROUNDS: u32 = 6;
 /// Backers are punctual if they follow a quorum no later than they lately have, plus this share of a round.
 const LAG_MARGIN_ROUNDS: f64 = 0.4;
 /// The longest lag is forgotten by one part in this many in each round.
@@ -65,9 +68,9 @@ pub(super) struct Race {
 }
 
 impl Count {
-    /// Whether more prevotes may yet make a fast proof.
-    pub(super) fn is_racing(&self) -> bool {
-        self.race.is_some_and(|it| !it.is_over)
+    /// Whether late prevotes are worth passing on, since they may yet make a fast proof.
+    pub(super) fn is_racing(&self, net: &Net) -> bool {
+        self.race.is_some_and(|it| !it.is_over) && !net.budget.is_world_slow()
     }
 
     /// When the certificate that it keeps back must go.
@@ -137,7 +140,7 @@ impl Count {
 
 impl Exchange {
     /// Notes how a round was sealed, and tells those of `peers` that vote here whether to hold their next sets.
-    pub(super) fn end_race(&mut self, term: &Term, proof: Statement, peers: &[PeerId]) {
+    pub(super) fn end_race(&mut self, net: &Net, term: &Term, proof: Statement, peers: &[PeerId]) {
         let count = self.counts.get_mut(&Statement { step: Step::Prevote, ..proof });
         let record = &mut self.record;
         if proof.attempt > 0 {
@@ -150,7 +153,7 @@ impl Exchange {
             race.is_over = true;
         }
         if term.has_fast_proofs() && term.council.has_ingress() {
-            let word = Message::Hold(self.asks_to_hold());
+            let word = Message::Hold(self.asks_to_hold(net));
             let clients =
                 peers.iter().filter(|&it| *it != self.me && self.clients.contains_key(it));
             self.mail.extend(clients.map(|&to| (to, word.clone())));
@@ -158,7 +161,9 @@ impl Exchange {
     }
 
     /// Whether it wants its seats to hold their sets.
-    pub fn asks_to_hold(&self) -> bool {
-        self.record.missed.count_ones() <= MISSED_OF_EIGHT
+    pub fn asks_to_hold(&self, net: &Net) -> bool {
+        let Record { missed, probation, .. } = self.record;
+        missed.count_ones() <= MISSED_OF_EIGHT
+            && (!net.budget.is_world_slow() || probation <= NOTICE_ROUNDS)
     }
 }
