@@ -11,6 +11,7 @@
 //!
 //! Only the last can lose time, and it ends with the first round that does. Journal 5001 has the runs.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use super::{Count, Exchange};
@@ -34,9 +35,9 @@ const LAG_MEMORY_ROUNDS: u32 = 64;
 /// a holder does, so this loses nothing unless seats have to fetch that.
 const LONGEST_PATIENCE_ROUNDS: f64 = 2.5;
 /// A collector passes its seats' second prevotes on at once when so many in a hundred hold the set. A quorum is at most 59.
-const HOLDERS_PERCENT: usize = 70;
-/// Failing that, it waits so many rounds for more of them: before half hold it, and after.
-const HOLDERS_GATHER_ROUNDS: [f64; 2] = [0.6, 0.25];
+const HOLDERS_PERCENT: usize = 80;
+/// It waits so many rounds for that many. The rest are needed only if the proof has not come within the second number.
+const HOLDERS_GATHER_ROUNDS: [f64; 2] = [0.6, 1.8];
 
 /// How the last rounds went.
 pub(super) struct Record {
@@ -127,10 +128,11 @@ impl Count {
     pub(super) fn holders_gathering_time(&self, net: &Net) -> Duration {
         let votes = &self.tally.votes;
         let holders = votes.iter().filter(|it| it.memory() == Memory::Holding).count();
-        if holders == (votes.len() * HOLDERS_PERCENT).div_ceil(100) {
-            return Duration::ZERO;
-        }
-        let rounds = HOLDERS_GATHER_ROUNDS[usize::from(2 * holders >= votes.len())];
+        let rounds = match holders.cmp(&(votes.len() * HOLDERS_PERCENT).div_ceil(100)) {
+            Ordering::Less => HOLDERS_GATHER_ROUNDS[0],
+            Ordering::Equal => return Duration::ZERO,
+            Ordering::Greater => HOLDERS_GATHER_ROUNDS[1],
+        };
         net.round.mul_f64(rounds) + net.budget.slack()
     }
 }
