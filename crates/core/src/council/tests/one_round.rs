@@ -50,6 +50,8 @@ impl Case {
 
 struct Search {
     machine: Machine,
+    /// The proofs that it looks for.
+    proofs: Vec<Fact>,
     /// The results of [`Search::parts`].
     parts: BTreeMap<(Vec<Fact>, bool, Disk), Vec<Votes>>,
     /// How many pairs of a seat's state and its sent votes have been visited.
@@ -68,17 +70,17 @@ fn keep_best(best: &mut Vec<Votes>, new: Votes) -> bool {
 
 impl Search {
     fn new(size: Size) -> Self {
-        Self { machine: Machine::explore(size), parts: BTreeMap::new(), visited: 0 }
+        let proofs = size.proofs().map(|it| it.0).collect();
+        Self { machine: Machine::explore(size), proofs, parts: BTreeMap::new(), visited: 0 }
     }
 
     /// The parts that a seat can play in a story, if nothing worse than `worst` befalls its disk: its
     /// votes that were sent before their facts came to exist, and those for proofs if `to_the_end`.
     fn parts(&mut self, story: &[Fact], to_the_end: bool, worst: Disk) -> &[Votes] {
-        let Self { machine, parts, visited } = self;
+        let Self { machine, proofs, parts, visited } = self;
         parts.entry((story.to_vec(), to_the_end, worst)).or_insert_with(|| {
             let vote = |fact| machine.size.vote(fact, Memory::Holding);
-            let proofs = machine.size.proofs().filter(|_| to_the_end);
-            let proofs: Votes = proofs.map(|it| vote(it.0)).sum();
+            let proofs: Votes = proofs.iter().filter(|_| to_the_end).map(|&it| vote(it)).sum();
             let mut reached = vec![Vec::new(); machine.next.len()];
             reached[0].push(0);
             for told in 0..story.len() + usize::from(to_the_end) {
@@ -206,6 +208,28 @@ fn can_cast(
     found
 }
 
+/// Step 5 of the proof, which takes far fewer stories than a split: none with a fast proof of the first set has a release
+/// of that, or a certificate for another. The sets are alike, and no news helps a seat to back one.
+fn no_fast_proof_within_the_bound_is_undone(size: Size, most: Thresholds) {
+    let mut search = Search { proofs: vec![Fact::Fast(0)], ..Search::new(size) };
+    let fits = |it: &Case| it.is_borne() && has_fast_proofs(&it.council) && it.is_worst();
+    let cases = Vec::from_iter(cases(most).into_iter().filter(fits));
+    for &case in &cases {
+        let mut stories = vec![Vec::new()];
+        while let Some(story) = stories.pop() {
+            if search.is_possible(case, &story, &[Fact::Fast(0)]) {
+                let undoes =
+                    matches!(story.last(), Some(Fact::Release(0) | Fact::Prevotes((_, 1..))));
+                assert!(!undoes, "split: {case:?} has a fast proof and {story:?}");
+                let news = size.news().filter(|it| !story.contains(it));
+                stories.extend(news.map(|it| [&story[..], &[it]].concat()));
+            }
+        }
+    }
+    let (states, visited, cases) = (search.machine.next.len(), search.visited, cases.len());
+    println!("{size:?}: {states} states of a seat, {visited} visits, {cases} cases");
+}
+
 /// Every council up to these numbers, with as many liars as it bears.
 fn councils(most: Thresholds) -> impl Iterator<Item = Case> {
     let sizes =
@@ -277,24 +301,42 @@ fn a_council_seals_one_set_with_fast_proofs() {
 }
 
 #[test]
+fn a_fast_proof_leaves_no_release_and_no_other_certificate() {
+    let most = Thresholds { seats: 19, liars: 2, rollbacks: 2 };
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 2, unsynced: 1, backs: true },
+        most,
+    );
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn long_search_of_fast_proofs_in_three_attempts() {
     let most = Thresholds { seats: 19, liars: 2, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 1, backs: true }, most);
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 3, sets: 2, unsynced: 1, backs: true },
+        most,
+    );
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn long_search_of_fast_proofs_of_three_sets() {
     let most = Thresholds { seats: 16, liars: 2, rollbacks: 1 };
-    no_case_within_the_bound_splits(Size { attempts: 2, sets: 3, unsynced: 1, backs: true }, most);
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 3, unsynced: 1, backs: true },
+        most,
+    );
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn long_search_of_fast_proofs_with_slow_disks() {
     let most = Thresholds { seats: 28, liars: 4, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 2, backs: true }, most);
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 2, unsynced: 2, backs: true },
+        most,
+    );
 }
 
 #[test]
