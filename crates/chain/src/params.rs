@@ -189,6 +189,9 @@ pub(crate) const ADD_US: u64 = 20;
 /// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
 pub const SIGNATURE_US: u64 = 27;
 
+/// What a newcomer costs each peer: the proof that it has the secret of its vote key takes as long as a sum's check.
+pub const JOIN_US: u64 = 1200;
+
 /// What a second message in a sum adds to its check: a hash to the curve, and a Miller loop.
 pub(crate) const FURTHER_MESSAGE_US: u64 = 400;
 

@@ -60,7 +60,7 @@ impl Context {
             rate_limits: RateLimits::new(),
             log: Log::default(),
             notary: Notary::new(world.id(), shared.scheme),
-            ticks: Ticks { next: now, last: now, next_upkeep: now, busy_until: now },
+            ticks: Ticks { alarm: now, next: now, last: now, next_upkeep: now, busy_until: now },
             progress: Progress { started: now, last: now, advanced: None },
             stopwatch: Stopwatch::default(),
             tickets: 0,
@@ -90,6 +90,9 @@ impl Context {
     /// Begins a tick at this `head`, with rounds `unsealed`, and notes how late it is.
     pub fn begin_tick(&mut self, head: Round, unsealed: u64) {
         let (late, apart) = self.ticks.begin(&self.net);
+        if self.net.now >= self.ticks.alarm {
+            self.net.budget.note_alarm(self.net.now.since(self.ticks.alarm), apart);
+        }
         let is_very_late = late > self.net.duration(timeouts::VERY_LATE_TICK);
         self.net.budget.note_tick((late, apart), is_very_late, (head, unsealed));
     }
@@ -112,6 +115,8 @@ impl Context {
 /// When the peer next does what is due.
 pub(crate) struct Ticks {
     next: Time,
+    /// What `next` was when the last tick ended. Inputs bring that forward, and may have waited out a rest.
+    alarm: Time,
     last: Time,
     next_upkeep: Time,
     /// The world counts as busy until then.
@@ -133,6 +138,11 @@ impl Ticks {
         let delays = (net.now.since(self.next), net.now.since(self.last));
         (self.last, self.next) = (net.now, net.now + net.round);
         delays
+    }
+
+    /// Ends a tick.
+    pub fn end(&mut self) {
+        self.alarm = self.next;
     }
 
     /// Whether this tick does the upkeep, as one in each round does.

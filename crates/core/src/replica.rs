@@ -15,7 +15,7 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
-use crate::params::{SIGNATURE_US, WINDOW};
+use crate::params::{JOIN_US, SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 
 pub(crate) struct Replica {
@@ -115,6 +115,7 @@ impl Replica {
         settle: impl FnOnce(&mut Context, &Self, &Arc<Block>) -> T,
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
+        let listed = self.ledger.roster.listed();
         let block = cx.shared.apply_knowing(&mut self.ledger, round, self.forecheck.authentic());
         let (carried, tried) = (block.carried(), self.forecheck.tried());
         self.forecheck = Forecheck::after(&cx.net, carried);
@@ -123,6 +124,8 @@ impl Replica {
         let left_out = self.window.slide(&mut cx.net, &self.ledger, block, term);
         let spared = tried.saturating_sub(left_out as usize);
         cx.notary.spent_us += SIGNATURE_US * carried.saturating_sub(spared) as u64;
+        let joins = self.ledger.roster.listed().saturating_sub(listed);
+        cx.notary.spent_us += JOIN_US * joins as u64;
         (settled, left_out)
     }
 

@@ -1,28 +1,40 @@
 //! The budget: all that a peer knows of the world's load, and what follows from it.
 //!
-//! Every part reads it as `net.budget`, and none can change it. It gives the *interval* between rounds with events,
-//! and what each wait must allow for.
+//! Every part reads it as `net.budget`. Each of two measures governs only what it is evidence for:
+//!
+//! - How long the voters wait for their processors sets the *interval* between rounds with events, and the pace of joins.
+//! - How late their packets are sets the *slack* in each wait. A jittery path needs that too, but gains nothing by less work.
 
 mod cpu_lag;
+mod interval;
 mod slack;
-mod stride;
 
 use std::time::Duration;
 
 use self::cpu_lag::CpuLag;
 pub(crate) use self::cpu_lag::SLOW_SEAL;
+pub(crate) use self::interval::LONGEST_STRIDE;
+use self::interval::{Interval, Pace};
 use self::slack::Slack;
 pub(crate) use self::slack::unpack_delay;
-use self::stride::Stride;
-pub(crate) use self::stride::{LONGEST_STRIDE, Pace};
-use crate::types::Round;
+use crate::params::JOIN_US;
+use crate::types::{Round, World};
+
+/// Shorter rounds count as this long, since a machine's waits do not shrink with them.
+const USUAL_ROUND: Duration = Duration::from_millis(100);
+/// A round passes a slow relay once, where it waits for about this many turns at processors.
+const RELAY_TURNS: f64 = 20.0;
+/// Few waits for the processor are longer than this many times their mean.
+const LONGEST_WAITS: u32 = 4;
+/// Joins may take this share of each peer's time, and half as much for each so many rounds that the world skips.
+const JOINS_SHARE: (f64, f64) = (0.3, 3.0);
 
 #[derive(Default)]
 pub(crate) struct Budget {
     round: Duration,
     cpu_lag: CpuLag,
     slack: Slack,
-    stride: Stride,
+    interval: Interval,
 }
 
 impl Budget {
@@ -46,34 +58,63 @@ impl Budget {
         self.slack.review(self.round, voters);
     }
 
-    /// Sets the interval. Call this once a round, in the round `now`.
-    pub fn review_interval(&mut self, now: Round, pace: Pace) {
-        self.stride.review(now, pace);
+    /// Takes a tick that came this long after the alarm that the last one set, and `apart` from that one.
+    pub fn note_alarm(&mut self, late: Duration, apart: Duration) {
+        self.cpu_lag.note_alarm(late, apart);
     }
 
-    /// Publishers use only the rounds whose numbers are multiples of this.
+    /// Sets the interval. Call this once a round, with the neighbours' `usual` [report](Self::report), the time that a
+    /// slow relay needs for one message to all, the `bytes` of a round, and the most that one may hold.
+    pub fn review_interval(&mut self, usual: u8, relay: Duration, (bytes, most_bytes): (f64, f64)) {
+        let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
+            + relay.div_duration_f64(self.round) / RELAY_TURNS;
+        self.interval.review(Pace { usual, wait_rounds, bytes, most_bytes });
+    }
+
+    /// How many newcomers the world may let in each second.
+    pub fn joins_per_s(&self) -> f64 {
+        let share = JOINS_SHARE.0 * (-self.interval.needed() / JOINS_SHARE.1).exp2();
+        share * 1e6 / JOIN_US as f64
+    }
+
+    /// The most rounds whose events now go in one.
     pub fn stride(&self) -> u64 {
-        self.stride.rounds()
+        (self.interval.mean_stride().ceil() as u64).next_power_of_two()
     }
 
-    /// The time from one round with events to the next.
+    /// The longest time from one round with events to the next.
     pub fn interval(&self) -> Duration {
         self.round * self.stride() as u32
     }
 
+    /// The round that takes the events of this one.
+    pub fn carrier(&self, round: Round) -> Round {
+        self.interval.carrier(round)
+    }
+
+    /// For how long that round gathers events.
+    pub fn interval_at(&self, round: Round) -> Duration {
+        self.round * self.interval.stride_at(round) as u32
+    }
+
+    /// How often a busy peer acts. Each tick costs a wake-up, and a packet to each link that has mail.
+    pub fn tick(&self) -> Duration {
+        World::tick_of(self.round).mul_f64(self.interval.mean_stride())
+    }
+
+    /// How much sooner to set an alarm that must not be late.
+    pub fn head_start(&self) -> Duration {
+        (self.cpu_lag.queue() * LONGEST_WAITS).min(self.round / 4)
+    }
+
     /// Where a logical time falls in the round that takes its events. Later times stay later.
     pub fn stretch(&self, time: (Round, u8)) -> (Round, u8) {
-        self.stride.stretch(time)
+        self.interval.stretch(time)
     }
 
     /// What to allow for each hop beyond its usual time, because the world's machines are busy.
     pub fn slack(&self) -> Duration {
         self.slack.per_hop
-    }
-
-    /// The same for the usual voter. Peers nearly agree on it, however busy their own machines are.
-    pub fn usual_slack(&self) -> Duration {
-        self.slack.usual
     }
 
     /// Whether most of this peer's hops are slow. Lateness is then no sign that a hub has failed, and whatever
@@ -117,8 +158,8 @@ impl Budget {
         self.cpu_lag.ground_lost(head, self.round)
     }
 
-    /// What its heartbeats say: its delay, and the stride that it wants.
+    /// What its heartbeats say: its delay, and how many rounds it would skip.
     pub fn report(&self) -> (u8, u8) {
-        (self.slack.packed_delay(), self.stride.wanted())
+        (self.slack.packed_delay(), self.interval.wanted())
     }
 }

@@ -12,9 +12,7 @@ use crate::council::fence::Fence;
 use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
-use crate::net::budget::Pace;
 use crate::order::round::OpenRound;
-use crate::order::timing::Timing;
 use crate::params;
 use crate::publish::admission::Admission;
 use crate::publish::client_shares::ClientShares;
@@ -63,6 +61,11 @@ pub(crate) struct Publishing {
 pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
     let seal = cx.timing.stable_age + cx.timing.patience;
     seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.budget.is_short_of_time()
+}
+
+/// How much sooner to sign for the hubs. Their cutoff leaves little grace, and a later tick costs a whole interval.
+fn head_start(net: &Net, spread: &Spread) -> Duration {
+    if spread.gossip().ingress.is_in_use() { net.budget.head_start() } else { Duration::ZERO }
 }
 
 impl Publishing {
@@ -134,7 +137,9 @@ impl Publishing {
         {
             return Err(Refused::Busy { retry_after: cx.net.time_to_seal() });
         }
-        let clock = replica.clock().read(cx.net.now + spread.gossip().ingress.lead());
+        let clock = replica
+            .clock()
+            .read(cx.net.now + spread.gossip().ingress.lead() + head_start(&cx.net, spread));
         let (slot, _) =
             replica.ledger().roster.find(cx.me).ok_or(Refused::NotLive(Phase::Joining))?;
         let (state, bytes) = (
@@ -295,28 +300,16 @@ impl Publishing {
         }
     }
 
-    /// Publishes in fewer rounds while a large world, or a relay, is slow. Call this once a round.
-    pub fn review_stride(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
-        let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
-        let net = &mut cx.net;
-        let Timing { stable_age, patience, .. } = cx.timing;
-        let ended = window.next_awaited().and_then(|it| it.ended);
-        let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
+    /// Has the budget set the interval between rounds with events. Call this once a round.
+    pub fn review_interval(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
+        let (ledger, window, net) = (replica.ledger(), replica.window(), &mut cx.net);
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes() && !spread.flood_guard().is_throttled(ledger);
-        // Its own slack shows a change first, but may be that of its machine alone.
-        let most = net.budget.usual_slack() * if net.budget.is_world_slow() { 4 } else { 1 };
-        let slack = net.budget.slack().clamp(net.budget.usual_slack(), most);
-        let slack = slack + net.relay_delay / 3;
+        let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
+        let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let pace = Pace {
-            usual: quantile(voters.map(|link| link.heartbeat.doublings), 0.5).unwrap_or(0),
-            slack_rounds: slack.div_duration_f64(net.round),
-            is_overdue,
-            bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
-            most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
-        };
-        net.budget.review_interval(clock.read(net.now).0, pace);
+        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
+        net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -378,9 +371,9 @@ impl Publishing {
             && replica.clock().read(net.now + far_lead).0 <= links.open_elsewhere();
         let lead = if is_far { far_lead } else { lead };
         let grace = if ingress.is_in_use() { params::cutoff(net.round) / 2 } else { net.round / 4 };
-        let stride = net.budget.stride();
-        let grace = (256.0 * grace.div_duration_f64(net.budget.interval())) as u8;
+        let (lead, grace) = (lead + head_start(net, spread), grace + head_start(net, spread));
         let mut clock = net.budget.stretch(replica.clock().read(net.now + lead));
+        let grace = (256.0 * grace.div_duration_f64(net.budget.interval_at(clock.0))) as u8;
         // Seats wait a stable age after they have opened a round, even if it has ended by then.
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
@@ -389,7 +382,7 @@ impl Publishing {
         // Nor does one with a backlog, which fills its parcels anyway.
         let may_save = net.budget.is_world_slow() && !self.publisher.has_backlog();
         let pause = net.budget.turns(4) * may_save.into();
-        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
+        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, &net.budget)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.stamped) >= pause
             && net.now >= self.publisher.resume_at
@@ -423,8 +416,9 @@ impl Publishing {
     /// What waits for the end of its round must not wait for a regular tick as well.
     fn tick_at_rounds_end(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
         if let Some(round) = self.publisher.waits_for()
-            && let lead = spread.gossip().ingress.lead().as_micros() as u64
-            && let end = Time(replica.clock().end_of(round).0.saturating_sub(lead))
+            && let lead = spread.gossip().ingress.lead() + head_start(&cx.net, spread)
+            && let end =
+                Time(replica.clock().end_of(round).0.saturating_sub(lead.as_micros() as u64))
             && end > cx.net.now
         {
             cx.ticks.by(end);

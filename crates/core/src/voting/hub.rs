@@ -216,7 +216,7 @@ impl Voting {
         let hubs = &self.exchange.hubs;
         let (current, stride) = (clock.read(net.now).0, net.budget.stride());
         if current <= self.busy_round + BUSY_ROUNDS * stride
-            && current.0.is_multiple_of(stride)
+            && net.budget.carrier(current) == current
             && let Some(open) = window.open_mut(current)
         {
             open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);

@@ -149,7 +149,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         lag: 3,
         least_claim: 150,
         delay: 9,
-        doublings: 1,
+        skips: 1,
     };
     vec![
         Frame::Heartbeat(heartbeat),

@@ -1,5 +1,6 @@
 //! When a member acts on its place on the roster, and when one that leaves may go.
 
+use super::sponsoring::has_room_for_newcomer;
 use super::{Exit, Membership, Rest};
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
@@ -84,7 +85,7 @@ impl Membership {
     /// Whether to publish a newcomer's application, which `from` has sent.
     pub fn would_sponsor(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         replica: &Replica,
         from: PeerId,
         application: &Application,
@@ -93,6 +94,7 @@ impl Membership {
         application.contact.id == from
             && ledger.roster.has_use_for(application)
             && self.hears(&cx.net, from)
+            && (ledger.roster.find(from).is_some() || has_room_for_newcomer(cx, replica))
             && application.is_valid(&ledger.world, replica.clock().read(cx.net.now).0)
             && ledger.gate.admits(from, application.certificate.as_ref()).is_ok()
             && application.possesses_its_key(cx.notary.scheme)

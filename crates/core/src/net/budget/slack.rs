@@ -35,7 +35,7 @@ pub(crate) struct Slack {
     /// What to allow for each of them.
     pub per_hop: Duration,
     /// The same for the usual voter. Peers nearly agree on it, however busy their own machines are.
-    pub usual: Duration,
+    usual: Duration,
     /// By how much this peer's delay exceeds the usual voter's.
     pub slowness: Duration,
 }
