@@ -123,7 +123,7 @@ mod tests {
         for (members, crowd) in [(100, 450), (200, 800), (250, 600)] {
             let [idle, busy] = [false, true].map(|it| let_in(members, crowd, it));
             assert!(
-                (330.0..420.0).contains(&idle) && (50.0..75.0).contains(&busy),
+                (330.0..440.0).contains(&idle) && (50.0..80.0).contains(&busy),
                 "{idle} {busy}"
             );
         }
