@@ -20,8 +20,8 @@ const BATCH: f64 = QUIET_BATCH as f64;
 const SKIPPING_WAITS: [(f64, f64); 2] = [(0.015, 0.03), (0.05, 0.11)];
 /// A few more rounds may double the wait, and twice as many multiply it by four. It must leave room for that.
 const MARGINS: (f64, f64) = (2.0, 4.0);
-/// The share of the way that a peer goes toward a lower number. A wait takes a second to show what that has done.
-const FALL: f64 = 0.04;
+/// A peer goes this share of the way toward a lower number, of so many rounds at most. A wait takes a second to show it.
+const FALL: (f64, f64) = (0.04, 6.0);
 /// A heartbeat gives the number in these parts of a round.
 const PARTS: f64 = 16.0;
 /// A stream that is this many times its mean over so many rounds, and has so many bytes more in a round, has leapt.
@@ -65,8 +65,8 @@ impl Interval {
         let least =
             called_for(wait_rounds).max(called_for(MARGINS.1 * wait_rounds).min(for_new_load));
         let usual = f64::from(usual) / PARTS;
-        let excess = (usual - called_for(MARGINS.0 * wait_rounds)).max(0.0);
-        self.wanted = ((usual - FALL * excess).max(least) * PARTS) as u8;
+        let excess = (usual - called_for(MARGINS.0 * wait_rounds)).clamp(0.0, FALL.1);
+        self.wanted = ((usual - FALL.0 * excess).max(least) * PARTS) as u8;
         let strides = [2.0, 4.0].into_iter().filter(|it| it * bytes < most_bytes);
         let most = strides.map(|it| BATCH / it).sum();
         self.skipped = usual.max(for_new_load).min(most).round() as u64;
@@ -163,7 +163,7 @@ mod tests {
     #[test]
     fn every_round_comes_to_be_used_again_after_an_overload() {
         let skipped = run(1, u8::MAX, |round| if round < 200 { 2.0 } else { 0.3 });
-        assert!(skipped[199] == 12 && skipped[240] <= 8 && skipped[380] == 0, "{skipped:?}");
+        assert!(skipped[199] == 12 && skipped[250] <= 8 && skipped[390] == 0, "{skipped:?}");
     }
 
     #[test]
