@@ -43,7 +43,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1841](1841-bars-that-split-the-vote.md) | Bars that split the vote, and late gossip | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
 | [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
-| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | No: [5200](5200-the-interval-follows-the-processor.md) |
 | [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
 | [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 | [1480](1480-a-full-gateway.md) | A full gateway, and two faults of clients that stay | Yes |
@@ -824,3 +824,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5200](5200-the-interval-follows-the-processor.md) The interval follows the wait for the processor, and a new load starts slowly
+- [5201](5201-a-wave-of-joins.md) Sponsors pace a wave of joins by the crowd that they see
+- [5202](5202-retries-after-a-hold.md) Retries after a hold wait, and cut no ration

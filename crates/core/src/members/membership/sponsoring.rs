@@ -118,6 +118,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "most applications are dropped")]
+    fn known_issue_strangers_that_never_apply_pass_for_a_wave() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        (0..64).for_each(|it| _ = net.open(PeerId([128 + it; 32])));
+        assert!(join_chance(&net, &Ledger::of(500)) > 0.5, "most applications are dropped");
+    }
+
+    #[test]
     fn a_few_newcomers_get_in_at_once_and_a_wave_at_the_pace_that_processors_allow() {
         assert_eq!([let_in(200, 1, true), let_in(200, 100, false)], [1.0, 100.0]);
         for (members, crowd) in [(100, 450), (200, 800), (250, 600)] {
