@@ -128,6 +128,11 @@ impl Budget {
         self.slack.is_general(self.round)
     }
 
+    /// Whether it is slow although it skips all the rounds that it can.
+    pub fn is_spent(&self) -> bool {
+        self.is_world_slow() && self.interval.mean_stride() >= LONGEST_STRIDE as f64
+    }
+
     /// By how much this peer's hops are slower than the usual voter's.
     pub fn slowness(&self) -> Duration {
         self.slack.slowness
