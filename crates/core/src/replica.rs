@@ -18,7 +18,7 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
-use crate::params::{SIGNATURE_US, WINDOW};
+use crate::params::{JOIN_US, SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 
 pub(crate) struct Replica {
@@ -121,6 +121,7 @@ impl Replica {
         settle: impl FnOnce(&mut Context, &Self, &Arc<Block>) -> T,
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
+        let listed = self.ledger.roster.listed();
         let block = cx.shared.apply_knowing(&mut self.ledger, round, self.forecheck.authentic());
         if !block.is_empty() {
             self.last_busy_end = self.clock.end_of(block.round());
@@ -133,6 +134,8 @@ impl Replica {
         self.plan_ends(cx);
         let spared = tried.saturating_sub(left_out as usize);
         cx.notary.spent_us += SIGNATURE_US * carried.saturating_sub(spared) as u64;
+        let joins = self.ledger.roster.listed().saturating_sub(listed);
+        cx.notary.spent_us += JOIN_US * joins as u64;
         (settled, left_out)
     }
 

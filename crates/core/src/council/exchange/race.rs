@@ -9,8 +9,10 @@
 //! | Mostly there | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
-//! Only the last can lose time, and it ends with the first round that does. Journal 5001 has the runs.
+//! Only the last can lose time, and it ends with the first round that does. The second is the most work, so a slow
+//! world does without it. Journal 5001 has the runs.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use super::{Count, Exchange};
@@ -26,6 +28,8 @@ const MISSED_OF_EIGHT: u32 = 2;
 /// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
 /// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
 const PROBATION_ROUNDS: [u32; 2] = [16, 128];
+/// Seats are asked to hold their sets at least so many rounds before that.
+const NOTICE_ROUNDS: u32 = 6;
 /// Backers are punctual if they follow a quorum no later than they lately have, plus this share of a round.
 const LAG_MARGIN_ROUNDS: f64 = 0.4;
 /// The longest lag is forgotten by one part in this many in each round.
@@ -34,9 +38,9 @@ const LAG_MEMORY_ROUNDS: u32 = 64;
 /// a holder does, so this loses nothing unless seats have to fetch that.
 const LONGEST_PATIENCE_ROUNDS: f64 = 2.5;
 /// A collector passes its seats' second prevotes on at once when so many in a hundred hold the set. A quorum is at most 59.
-const HOLDERS_PERCENT: usize = 70;
-/// Failing that, it waits so many rounds for more of them: before half hold it, and after.
-const HOLDERS_GATHER_ROUNDS: [f64; 2] = [0.6, 0.25];
+const HOLDERS_PERCENT: usize = 80;
+/// It waits so many rounds for that many. The rest are needed only if the proof has not come within the second number.
+const HOLDERS_GATHER_ROUNDS: [f64; 2] = [0.6, 1.8];
 
 /// How the last rounds went.
 pub(super) struct Record {
@@ -65,9 +69,9 @@ pub(super) struct Race {
 }
 
 impl Count {
-    /// Whether more prevotes may yet make a fast proof.
-    pub(super) fn is_racing(&self) -> bool {
-        self.race.is_some_and(|it| !it.is_over)
+    /// Whether late prevotes are worth passing on, since they may yet make a fast proof.
+    pub(super) fn is_racing(&self, net: &Net) -> bool {
+        self.race.is_some_and(|it| !it.is_over) && !net.budget.is_world_slow()
     }
 
     /// When the certificate that it keeps back must go.
@@ -127,17 +131,18 @@ impl Count {
     pub(super) fn holders_gathering_time(&self, net: &Net) -> Duration {
         let votes = &self.tally.votes;
         let holders = votes.iter().filter(|it| it.memory() == Memory::Holding).count();
-        if holders == (votes.len() * HOLDERS_PERCENT).div_ceil(100) {
-            return Duration::ZERO;
-        }
-        let rounds = HOLDERS_GATHER_ROUNDS[usize::from(2 * holders >= votes.len())];
+        let rounds = match holders.cmp(&(votes.len() * HOLDERS_PERCENT).div_ceil(100)) {
+            Ordering::Less => HOLDERS_GATHER_ROUNDS[0],
+            Ordering::Equal => return Duration::ZERO,
+            Ordering::Greater => HOLDERS_GATHER_ROUNDS[1],
+        };
         net.round.mul_f64(rounds) + net.budget.slack()
     }
 }
 
 impl Exchange {
     /// Notes how a round was sealed, and tells those of `peers` that vote here whether to hold their next sets.
-    pub(super) fn end_race(&mut self, term: &Term, proof: Statement, peers: &[PeerId]) {
+    pub(super) fn end_race(&mut self, net: &Net, term: &Term, proof: Statement, peers: &[PeerId]) {
         let count = self.counts.get_mut(&Statement { step: Step::Prevote, ..proof });
         let record = &mut self.record;
         if proof.attempt > 0 {
@@ -150,7 +155,7 @@ impl Exchange {
             race.is_over = true;
         }
         if term.has_fast_proofs() && term.council.has_ingress() {
-            let word = Message::Hold(self.asks_to_hold());
+            let word = Message::Hold(self.asks_to_hold(net));
             let clients =
                 peers.iter().filter(|&it| *it != self.me && self.clients.contains_key(it));
             self.mail.extend(clients.map(|&to| (to, word.clone())));
@@ -158,7 +163,9 @@ impl Exchange {
     }
 
     /// Whether it wants its seats to hold their sets.
-    pub fn asks_to_hold(&self) -> bool {
-        self.record.missed.count_ones() <= MISSED_OF_EIGHT
+    pub fn asks_to_hold(&self, net: &Net) -> bool {
+        let Record { missed, probation, .. } = self.record;
+        missed.count_ones() <= MISSED_OF_EIGHT
+            && (!net.budget.is_world_slow() || probation <= NOTICE_ROUNDS)
     }
 }
