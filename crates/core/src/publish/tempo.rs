@@ -18,9 +18,9 @@ use crate::replica::Replica;
 use crate::timeouts;
 use crate::types::{LedgerVersion, Round, Time};
 
-/// Whether peers ask for early ends. They take a small world's p99 from 270 ms to about 140 among friends, and from
-/// 134 to about 30 on a LAN. Off until every fault test passes with them (journal 5400).
-pub(crate) const ENDS_EARLY: bool = false;
+/// Whether peers ask for early ends. They take a small world's p99 from 270 ms to about 150 among friends, and from
+/// 134 to 37 on loopback (journal 5400).
+pub(crate) const ENDS_EARLY: bool = true;
 
 /// Rounds are no shorter than this on average, since each takes three syncs.
 const LEAST_INTERVAL: Duration = Duration::from_micros(12_500);
