@@ -41,7 +41,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1840](1840-redrafts.md) | Hubs redraft a split round | Yes |
 | [1841](1841-bars-that-split-the-vote.md) | Bars that split the vote, and late gossip | Yes |
-| [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1203](1203-the-fast-path.md) | Why there is no fast path | **No.** 5000 replaced it |
 | [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
 | [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
 | [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
@@ -822,5 +822,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
 - [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
+- [5000](5000-the-rules-of-one-vote.md) The rules of one vote: nine tenths back a set, a quorum holds it, and sums of dissent release a seat
+- [5001](5001-racing-the-two-votes.md) Racing a fast proof against the two votes, and what coded pieces would add
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
