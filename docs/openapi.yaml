@@ -468,6 +468,10 @@ paths:
           in: query
           description: The oldest position that will do. After a `lost` gap, its `through`.
           schema: { $ref: "#/components/schemas/Position" }
+        - name: at_most
+          in: query
+          description: In a world with a module, the newest position that will do. The peer then gives only one that it holds.
+          schema: { $ref: "#/components/schemas/Position" }
       responses:
         "200":
           description: The game's own bytes.
@@ -1227,7 +1231,7 @@ components:
 
     Game:
       type: object
-      required: [state, reason, module, version, position, hash, entries, bytes, failures, last_failure]
+      required: [state, reason, module, version, position, hash, rescued_at, entries, bytes, failures, last_failure]
       properties:
         state: { enum: [ready, joining, holding, gap, desync, recovery, rules, stopped] }
         reason: { type: string, description: "Why, in a sentence for people." }
@@ -1235,6 +1239,7 @@ components:
         version: { type: [integer, "null"], description: The version of that module's rules. }
         position: { $ref: "#/components/schemas/Position" }
         hash: { type: [string, "null"], description: As in `/v1/state`. }
+        rescued_at: { type: integer, description: "The position of the owner's last rescue, or zero." }
         entries: { type: integer, description: The fields and rows of the state. }
         bytes: { type: integer, description: Their size. }
         failures: { type: integer, description: The rules that have failed since the peer started. }
@@ -1491,7 +1496,17 @@ components:
         stands_through:
           type: [integer, "null"]
           description: If a recovery has given up the end of its log, the last position that stands.
-        retained_after: { type: integer, description: The log holds what follows this position. }
+        retained_after: { type: integer, description: The log holds all that follows this position. }
+        unfetched:
+          type: [object, "null"]
+          description: The next events that it has skipped and has yet to fetch.
+          required: [after, through]
+          properties: { after: { type: integer }, through: { type: integer } }
+        snapshot_progress:
+          type: [object, "null"]
+          description: How much it has of a snapshot that it is fetching.
+          required: [bytes, total_bytes]
+          properties: { bytes: { type: integer }, total_bytes: { type: integer } }
         retained_bytes: { type: integer }
         round: { type: integer, description: The last one delivered. }
         rounds_behind: { type: integer, description: How far its links have delivered beyond that. }

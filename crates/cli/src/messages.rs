@@ -139,6 +139,12 @@ pub struct Report {
     pub snapshots: Vec<SnapshotReport>,
     /// The newest snapshot whose hash the world has sealed.
     pub sealed_snapshot: Option<SnapshotReport>,
+    /// How far a snapshot that it is fetching has got.
+    #[serde(default)]
+    pub snapshot_progress: Option<SnapshotProgress>,
+    /// The next events that it has skipped and has yet to fetch.
+    #[serde(default)]
+    pub unfetched: Option<Unfetched>,
     /// Set while the game's state differs from the world's.
     pub desync: Option<DesyncReport>,
     /// The game that it runs, if the world has a module of rules.
@@ -150,6 +156,24 @@ pub struct Report {
     pub uptime_s: u64,
     /// The program's version.
     pub version: String,
+}
+
+/// A snapshot that is being fetched.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// How much of it the peer has.
+    pub bytes: u64,
+    /// Its size.
+    pub total_bytes: u64,
+}
+
+/// Some history that a peer has skipped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unfetched {
+    /// The last position before it.
+    pub after: u64,
+    /// Its last position.
+    pub through: u64,
 }
 
 /// The game that a daemon runs.
@@ -167,6 +191,9 @@ pub struct GameReport {
     pub position: u64,
     /// The hash of that state.
     pub hash: Option<String>,
+    /// The position of the owner's last rescue, or zero.
+    #[serde(default)]
+    pub rescued_at: u64,
     /// How many fields and rows the state has.
     pub entries: u64,
     /// Their size.
@@ -270,4 +297,10 @@ impl From<murmuration::Desync> for DesyncReport {
         let murmuration::Desync { own, sealed, is_settled } = desync;
         Self { own: own.into(), sealed: sealed.into(), is_settled, message: desync.to_string() }
     }
+}
+
+/// The names in a path into a game's state, such as `land/7`. It is a JSON pointer, whose first slash may be left out.
+pub fn state_path(text: &str) -> Vec<String> {
+    let parts = text.strip_prefix('/').unwrap_or(text).split_terminator('/');
+    parts.map(|it| it.replace("~1", "/").replace("~0", "~")).collect()
 }
