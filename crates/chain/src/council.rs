@@ -9,7 +9,7 @@ use crate::change::Slot;
 use crate::hub_lot::HubLot;
 use crate::params::{self, MAX_SEATS};
 use crate::roster::{Member, Roster};
-use crate::signed_last::SignedLast;
+use crate::signed_last::KeySums;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
@@ -264,13 +264,14 @@ pub struct Notary {
     pub scheme: Scheme,
     /// An estimate, from the measurements in [`params`].
     pub spent_us: u64,
-    signed_last: SignedLast,
+    /// For certificates, and for fast proofs, which have many more signers.
+    key_sums: [KeySums; 2],
     own_votes: Option<Box<OwnVotes>>,
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default(), own_votes: None }
+        Self { world, scheme, spent_us: 0, key_sums: Default::default(), own_votes: None }
     }
 
     /// One seat's vote.
@@ -302,19 +303,18 @@ impl Notary {
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
-        let is_most = |group: &&[Signer]| 2 * group.len() > council.len().max(signers.len());
-        let most = signers.chunk_by(Signer::is_like).find(is_most);
-        let keys = most.unwrap_or_default().iter().map(|it| (it.seat, council.key(it.seat)));
-        let summed = self.signed_last.sum(self.scheme, &Vec::from_iter(keys));
+        let known = &mut self.key_sums[usize::from(sum.statement.step == Step::Fast)];
+        let (summed, additions) =
+            known.sum(self.scheme, signers, (council.len(), |seat| council.key(seat)));
         let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
-            keys: match &summed {
-                Some((key, _)) if is_most(&group) => vec![key],
-                _ => group.iter().map(|signer| council.key(signer.seat)).collect(),
+            keys: match summed.iter().find(|it| it.0.is_like(&group[0])) {
+                Some((_, key)) => vec![key],
+                None => group.iter().map(|signer| council.key(signer.seat)).collect(),
             },
             times: group[0].times,
         }));
-        let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
+        let additions = groups.iter().map(|it| it.keys.len()).chain([additions]);
         let messages = signers.chunk_by(|a, b| a.memory == b.memory).count();
         let is_fast = signers.first().is_some_and(|it| it.memory < Memory::Sure);
         self.spent_us += params::check_us(additions.sum())
