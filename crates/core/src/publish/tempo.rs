@@ -92,7 +92,13 @@ impl Tempo {
 /// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.
 fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let (net, seats) = (&cx.net, ledger.term(ledger.head + 1).council.len());
-    if net.has_slow_relay() || cx.timing.longest_path > net.round.mul_f64(LONGEST_PATH * lenient) {
+    let has_clients = cx.serves_clients || ledger.head < ledger.topics.signed_until;
+    // More rounds make a longer history, and a member that is alone cannot measure the line that will have to serve it.
+    let is_alone = net.neighbours.is_empty() && !has_clients;
+    if is_alone
+        || net.has_slow_relay()
+        || cx.timing.longest_path > net.round.mul_f64(LONGEST_PATH * lenient)
+    {
         return 0;
     }
     let work = Duration::from_micros(2 * params::vote_us(seats)) + SEAT_COST * (seats as u32 - 1);
@@ -104,7 +110,6 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let is_seated = ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some();
     let own = rounds_on_line(net, seats);
     let by_line = if !is_seated || (has_help && own < 3.0) { rounds_on_line(net, 2) } else { own };
-    let has_clients = cx.serves_clients || ledger.head < ledger.topics.signed_until;
     let most = if has_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
     (by_processor.min(by_line * lenient) as u8).saturating_sub(1).min(most)
 }

@@ -82,14 +82,13 @@ fn a_call_is_answered_in_four_paths_however_long_the_world_was_quiet() {
 }
 
 #[test]
-fn a_lone_voter_waits_for_no_path_and_its_guests_only_for_their_own() {
-    let mut village = brisk_world(1, |_| {});
+fn a_lone_voter_and_its_guests_wait_for_no_vote_to_travel() {
+    let mut village = brisk_world(3, |it| it.followers.extend([1, 2]));
     let call = |number: u32| {
         village.run(0.013 * f64::from(number));
         answer_ms(&mut village, 0, vec![b'x'])
     };
-    assert!((0..20).map(call).max() <= Some(20));
-    let mut village = brisk_world(3, |it| it.followers.extend([1, 2]));
+    assert!((0..20).map(call).max() <= Some(60));
     assert!(slowest_ms(&mut village, 0.0) <= 85);
 }
 

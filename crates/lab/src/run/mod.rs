@@ -51,6 +51,7 @@ impl Run {
         let after = contention(simulation);
         let before = before.unwrap_or(after);
         let contention = Contention {
+            periods: after.periods.saturating_sub(before.periods),
             rounds: after.rounds.saturating_sub(before.rounds),
             contested_rounds: after.contested_rounds.saturating_sub(before.contested_rounds),
             fast_rounds: after.fast_rounds.saturating_sub(before.fast_rounds),
@@ -88,8 +89,10 @@ fn contention(simulation: &Simulation) -> Contention {
         counts.sort_unstable();
         counts.get(counts.len() / 2).copied().unwrap_or(0)
     };
+    let furthest = simulation.furthest();
     Contention {
-        rounds: simulation.furthest().map_or(0, |(_, round)| round.0),
+        rounds: furthest.map_or(0, |(_, round)| round.0),
+        periods: furthest.and_then(|it| simulation.peer(it.0)).map_or(0, |it| it.world_time()),
         contested_rounds: median(contested),
         fast_rounds: median(fast),
         restamped_events,
