@@ -18,6 +18,7 @@ use crate::publish::admission::Admission;
 use crate::publish::client_shares::ClientShares;
 use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
+use crate::publish::tempo::{self, Tempo};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
@@ -46,6 +47,7 @@ pub(crate) struct Publishing {
     publisher: Publisher,
     admission: Admission,
     clients: ClientShares,
+    tempo: Tempo,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -74,6 +76,7 @@ impl Publishing {
             publisher: Publisher::new(cx.identity.clone(), IdempotencyKeys::new(cx.me, &cx.world)),
             admission: Admission::new(&cx.world),
             clients: ClientShares::default(),
+            tempo: Tempo::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
             called: Time(0),
@@ -147,7 +150,8 @@ impl Publishing {
             (content.bytes(), self.publisher.queue_bytes()),
         );
         let is_own = matches!(content, Content::Own(..));
-        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
+        let place = (slot, clock.0, replica.clock().period_of(clock.0));
+        self.admission.admit(&mut cx.net, state, place, bytes, is_own)?;
         let clock = cx.net.budget.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
         // What leaves early has time to be mended on its way, and a peer that seldom calls saves no signature by waiting.
@@ -172,13 +176,14 @@ impl Publishing {
         if self.publisher.rejoin_carried(&mut cx.net, ticket, &event) {
             return Ok(());
         }
-        if !self.clients.has_room(client, ledger.head) || self.publisher.has_backlog_of(client) {
+        if !self.clients.has_room(client, ledger.period()) || self.publisher.has_backlog_of(client)
+        {
             return Err(Refused::Busy { retry_after: cx.net.round * CLIENT_RETRY_ROUNDS });
         }
         cx.notary.spent_us += 2 * params::SIGNATURE_US;
         ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
         self.call(cx, state, ticket, Content::Carried(event.into()))?;
-        self.clients.charge(client, ledger.head, bytes);
+        self.clients.charge(client, ledger.period(), bytes);
         Ok(())
     }
 
@@ -191,6 +196,12 @@ impl Publishing {
     ) {
         let clock = replica.clock().read(cx.net.now);
         changes.into_iter().for_each(|change| self.publisher.change(clock, change));
+    }
+
+    /// Says what tempo this peer can afford, if that has changed. Call this once a round while it is live.
+    pub fn review_tempo(&mut self, cx: &Context, replica: &Replica, is_relayed: bool) {
+        let wish = self.tempo.review(cx, replica, is_relayed);
+        self.change(cx, replica, wish);
     }
 
     /// Answers every open call with `Unknown`.
@@ -259,7 +270,7 @@ impl Publishing {
             self.admission.on_hold(&cx.net, replica.ledger());
         }
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
-        self.clients.review(replica.ledger().head, self.admission.ration());
+        self.clients.review(replica.ledger().period(), self.admission.ration());
     }
 
     /// Refuses the calls that have expired, and signs those that are due.
@@ -378,6 +389,14 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        let may_name_end = self.publisher.may_name_end();
+        let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
+        let haste = tempo::haste(cx, replica, (lead, may_name_end), (bytes, self.stamped));
+        let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
+        if haste.is_some_and(|it| it.is_due) {
+            self.publisher.hurry();
+        }
+        let net = &cx.net;
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
         // Nor does one with a backlog, which fills its parcels anyway.
         let may_save = net.budget.is_world_slow() && !self.publisher.has_backlog();
@@ -388,11 +407,15 @@ impl Publishing {
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
+            && let end = haste.and_then(|it| it.end_of(cx, replica, round))
+            && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
         {
+            let net = &mut cx.net;
             self.stamped = net.now;
-            let limit = self.admission.limit((ledger, spread.flood_guard()), (slot, round), next);
+            let limit =
+                self.admission.limit((ledger, spread.flood_guard()), (slot, round, period), next);
             let allowance = limit.min(self.admission.wanted(next));
             // As in TCP, only so much may be in flight. Heavy publishers thus pause when sealing does.
             let timing = cx.timing;
@@ -405,11 +428,12 @@ impl Publishing {
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
             let room = (slot, allowance, for_repeats);
-            for parcel in self.publisher.stamp((net.now, ledger), room, stamp) {
+            for parcel in self.publisher.stamp((net.now, ledger), room, (stamp, end)) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.admission.stamped.add(round, parcel.bytes.len());
+                self.admission.stamped.add(period, parcel.bytes.len());
                 spread.publish(ledger, parcel);
             }
+            replica.plan_ends(cx);
         }
     }
 
@@ -421,7 +445,7 @@ impl Publishing {
                 Time(replica.clock().end_of(round).0.saturating_sub(lead.as_micros() as u64))
             && end > cx.net.now
         {
-            cx.ticks.by(end);
+            cx.ticks.by(tempo::signing_time(cx, replica, end));
         }
     }
 }

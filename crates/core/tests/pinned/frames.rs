@@ -161,6 +161,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         lag: 3,
         least_claim: 150,
         delay: 9,
+        early: 0,
         skips: 1,
     };
     vec![
