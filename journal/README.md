@@ -836,3 +836,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
+- [5100](5100-a-start-that-never-ended.md) A start that never ended: a storm of votes and one of hellos
+- [5101](5101-which-rescues-pay.md) Which rescues of a vote pay, and why there is no single ladder yet

@@ -37,7 +37,7 @@
 //!    draft, and *holds* it once it has synced the set. It then prevotes no other until it is released (`voting/fast.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
-//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
+//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`voting/sending.rs`).
 //!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion, or its hub's redraft,* prevote it. For a redraft a seat may leave attempt 0 at once
 //!    (`voting/splits.rs`). A locked seat prevotes another set only if that has a
