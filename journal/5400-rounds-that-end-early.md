@@ -59,3 +59,80 @@ I first meant a round to have any length, with the clock jumping by what was cut
 an early round only adds one to the difference between rounds and periods, which is all that a heartbeat has to carry.
 I also meant to do without sealed wishes, and let each publisher judge. But one liar could then force 80 rounds a second
 on a world of slow lines.
+
+## What each step gained
+
+These are simulated, as p99 in ms. *Near* has round trips of about 40 ms, 5 ms of jitter each way, 1% loss and the default mix of
+lines. The LAN has syncs of 1 ms, and a game on half of each machine. The load is 20 events a second and 2 more for each peer.
+Rows with one figure are the mean of six runs of 40 s.
+
+| Step | Near, 4 | Near, 8 | Note |
+|---|---|---|---|
+| Before | 290 | 282 | Three runs of 12 s |
+| Early ends, waiting a path, its jitter and 4 ms | 153 to 161 | 161 to 175 | Later calls were signed at the round's end |
+| Signing at once, and waiting a path and 2 ms | 203 | 195 | 94 rounds were contested. One lost or late copy splits four seats |
+| A path and 12 ms | 159 | 156 | |
+| Naming an end only half a path away | 272 | 251 | With a path and 8 ms. Those who have not heard stamp for a round that is over |
+| A path and a quarter, and 4 ms | 160 | 155 | |
+| The same, with each parcel sent twice where packets are lost | 150 | 153 | |
+| Twice, and a path and 4 ms | 142 | 146 | The simulator's jitter is independent for each packet, which flatters a second copy. So the wait also grows with stragglers |
+
+- **Spacing the ends evenly** made a lone call on a LAN wait for the last round's interval. Letting the ends that are left share the rest of the period, with the shorter wait, took 8 peers from 37 to 29.
+- **Riding everywhere was wrong.** At first every empty round rode with the next full one, as in a large council. That also postpones the empty rounds
+  after an event, and restarts took 4.7 s in place of 3.6. Now only the rounds of a lull that has just ended ride.
+- **Slow lines among fast ones.** One seat on 5 Mbit/s held 30 peers to a tempo of zero, so such a seat now has a faster one collect its votes. Its own
+  parcels then came late, and gave a p99 of 430 to 490. Stamping them one to three rounds ahead gave 210 to 250.
+- **Half a core** for the rounds, in place of 40%, had peers fall short of time and withdraw their tempo. On real peers 60% gave 33, 42 and 70 ms, so it stays.
+- **A member that is alone keeps whole periods,** unless it has clients. It cannot measure its line, and a crowd that later joined a host on 1 Mbit/s took 37 s in place of under 30.
+- **Debts** fall due after 32 rounds, which made a gateway's own game be refused after a burst of its clients'. So debts and backlogs stop early ends.
+- **A client** took a gateway for one that was catching up if it sent 15 rounds a second. It now compares with the world's own pace.
+
+## Results
+
+Simulated, on the fresh seeds 101 to 103, as p99 in ms. Upload is the mean peer's, over the payload.
+
+| World | Before | After | Required | Upload before | After |
+|---|---|---|---|---|---|
+| Near, 4 | 285; 293; 291 | 146; 152; 154 | 150 | 11 to 15 | 18 to 25 |
+| Near, 4, three events a second | 289; 298; 285 | 148; 144; 154 | | 89 to 145 | 66 to 141 |
+| Near, 8 | 286; 280; 279 | 149; 150; 147 | 150 | 19 to 20 | 32 to 34 |
+| Near, 30 | 291; 280; 289 | 175; 240; 244 | 190 | 21 to 22 | 44 to 47 |
+| LAN, 8 | 130; 130; 132 | 30; 34; 31 | 35 | 14 to 16 | 43 to 44 |
+| LAN, 30 | 130; 133; 131 | 47; 47; 46 | 35 | 18 to 19 | 66 to 70 |
+| Near, 8, all on 1 Mbit/s | 680; 630; 575 | The same | No worse | 14 to 16 | The same |
+
+A world of 100 has hubs, and no tempo.
+
+Real processes, on 32 quiet cores of an AMD EPYC, old (`27f454bb`) and new (`32b8bb5e`) in turn, on the seeds 54100 to 54102. The first and the last two rows ran side by side.
+
+| World | p50 before | After | p99 before | After | Upload before | After |
+|---|---|---|---|---|---|---|
+| `bench/`, 20 members, 2,000 events a second | 83; 85; 84 | 27; 27; 26 | 133; 135; 134 | **37; 38; 36** | 1.6 | 4.0 |
+| `bench/`, 5 members, 500 a second, beside another trial | 77; 77; 77 | 22; 24; 26 | 127; 127; 127 | 31; 36; 58 | 1.4 | 4.5 |
+| A swarm of 4, near | 230; 205; 210 | 121; 106; 112 | 282; 258; 265 | 191; 160; 187 | 10 | 20 |
+| A swarm of 8, near | 225; 214; 204 | 121; 114; 108 | 279; 267; 257 | 156; 171; 173 | 16 | 31 |
+
+The stall after a kill was 109 to 112 ms before, and 106 to 115 after. The swarms miss 150. Their load begins as soon as all are live, and the
+slowest calls waited 160 to 196 ms for their round's end, so the first second with no tempo may be the cause. That has not been traced.
+
+**The roofline.** Among friends, four paths of 25 ms, three syncs and two checks are 112 ms, and the longest paths with their jitter make that about 145.
+One vote in place of two would save 30. Among 30 on a LAN the processor allows a round every 20 ms, and a seal takes 20 more.
+
+**What got worse.** A busy world pays for its rounds. Among four real daemons with events of 40 bytes, the log's bytes for each event rose from 1,236 to 1,762 at 5 a second,
+from 427 to 884 at 20, and from 167 to 465 at 80. At 80 a second a peer's processor time rose from 53 to 152 ms a second. Retention thus holds less time,
+and a replay takes longer. An idle world sends and writes what it did.
+
+## What is open
+
+1. **One liar can make honest calls take 2 to 3 s.** It names an end for every round, and hands half the seats a second parcel just after each. Only honest publishers
+   refrain when rounds pile up. The likely cure is for a peer to ask for a tempo of zero when several rounds in a second are contested.
+2. **A round that seats ended early, and that is then sealed empty or with a veto, takes a whole period.** Clocks then jump forward, so world time gains up to a period each time.
+   It would be better for the clock to wait.
+3. **Some waits still count rounds,** and so pass up to eight times sooner: a suspension, the bar on an equivocator, the trustees' time to sign, the life of a client's signed event, the interval between checkpoints, and a council's epoch.
+   A cut of 0.35 s in a busy world has a peer say `catching_up`, where it took a second. `lag_seconds` is too large by the same factor.
+4. **Any relayed path, any silent member or any far one holds the whole world to whole periods.** A relay could ask for what its own line bears.
+5. **Not measured:** a slow disk, a lone voter's guests on real peers, each language's session and a page. Nor has the fuzzer run 2,000 seeds. Of 391 among up to 48 peers none broke a promise; one was stuck and two were late, as they are without early ends.
+6. **Votes that fill slow lines** are as they were. Such a world has no tempo, and would need a stride.
+7. **The tempo is stored behind a mark of its own,** so that a ledger without one kept its bytes. It can become a plain field of version 3 until that is released. `ENDS_EARLY` can go once the default has held.
+8. **At `32b8bb5e`, `fuzz --seed 2000156` had five newcomers stop as diverged,** in a world with lying contacts and no lasting ones. It passes before and after that commit. Its paths are probably too long for a tempo, so the members' words may only have moved the run. The cause is not known.
+9. A friend 140 ms away has its first 60 calls refused while it learns to stamp ahead, with or without early ends.
