@@ -416,7 +416,7 @@ impl Ledger {
         }
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.bytes -= work.trustees_bytes;
-        self.snapshots.count(&self.terms[0].council, round, self.position, self.version());
+        self.snapshots.count(&self.terms[0].council, self.period(), self.position, self.version());
 
         if is_milestone(round) && self.gate.heeds_the_owner() {
             self.count_clocks();

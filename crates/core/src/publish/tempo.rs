@@ -34,7 +34,9 @@ const LONGEST_PATH: f64 = 0.6;
 const FASTEST_FOR_CLIENTS: u8 = 3;
 /// No round ends early while this many are open and over, so that most of the window is left for a stall.
 const MOST_UNSEALED: u64 = WINDOW / 4;
-/// Nor while a link's head is this far behind. That is a period's rounds, and those that are on their way to it.
+/// With a few that slow lines have stamped ahead, no more than this many early ends are then unsealed.
+const MOST_EARLY: u64 = MOST_UNSEALED + 4;
+/// No round ends early while a link's head is this far behind. That is a period's rounds, and those that are on their way to it.
 const MOST_LAG: u64 = FASTEST as u64 + 1 + params::QUIET_BATCH;
 /// What waits for a round's end is signed this long before it, or as long after if the timer is late.
 const GRACE: Duration = Duration::from_millis(2);
@@ -61,7 +63,8 @@ impl Tempo {
         }
         let said = ledger.wishes.of(ledger.roster.find(cx.me)?.0);
         // Measurements wander, and each word wakes an idle world.
-        let most = match (is_relayed || !cx.ends_early, net.budget.is_short_of_time()) {
+        let is_out = is_relayed || !cx.ends_early || is_rushed(cx, replica);
+        let most = match (is_out, net.budget.is_short_of_time()) {
             (true, _) => 0,
             (_, true) => said / 2,
             _ => FASTEST,
@@ -87,6 +90,14 @@ impl Tempo {
         (self.asked, self.could) = (Some(net.now), None);
         Some(Change::Tempo(tempo))
     }
+}
+
+/// Whether more unsealed rounds have ended early than [calm](is_calm) publishers would end. A liar can do that and
+/// contest each, and the world would fall a window behind.
+fn is_rushed(cx: &Context, replica: &Replica) -> bool {
+    let (clock, first) = (replica.clock(), replica.ledger().head + 1);
+    let current = clock.read(cx.net.now).0;
+    current.since(first) > clock.period_of(current).since(clock.period_of(first)) + MOST_EARLY
 }
 
 /// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.

@@ -15,8 +15,7 @@ fn parcels(open: &OpenRound) -> Vec<&Parcel> {
     match open.outcome() {
         Some(set) => set.parcels().iter().map(|it| &**it).collect(),
         None => {
-            let all = open.pool.parcels().map(|it| &**it);
-            all.filter(|it| !it.header.name.is_suggestion()).collect()
+            open.pool.kept().map(|it| &**it).filter(|it| !it.header.name.is_suggestion()).collect()
         }
     }
 }

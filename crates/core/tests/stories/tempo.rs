@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use murmuration_core::params::WINDOW;
 use murmuration_core::wire::{Change, End, Header, Item, Parcel, ParcelId};
-use murmuration_core::{Block, MAX_PAYLOAD_BYTES, Phase, Record, Round};
+use murmuration_core::{Block, MAX_PAYLOAD_BYTES, Manifest, Phase, Record, Round};
 
 use crate::forgery::{hand_over, round_under_way};
+use crate::snapshots::snapshot;
 use crate::steps::{pass_checkpoint, status};
 use crate::village::{Village, identity};
 
@@ -222,6 +223,106 @@ fn a_liar_ends_no_more_rounds_early_than_the_tempo_allows_and_keeps_nobody_out()
             tickets.iter().all(|it| village.houses[0].answers.get(it).is_some_and(Option::is_some))
         );
     }
+}
+
+/// Parcels with two versions are left out, so their rounds are sealed empty and take whole periods.
+#[test]
+fn a_liar_cannot_hurry_world_time_by_ends_that_it_then_has_barred() {
+    let (mut village, liar) = (brisk_world(4, |_| {}), 3);
+    village.with(liar, |peer, _| peer.be_liar());
+    village.houses[0].expired = Some(Vec::new());
+    assert!(village.accepts(0, "before"));
+    let time_of_a_call = |village: &mut Village| {
+        answer_ms(village, 0, vec![b'x']);
+        world_seconds(village, 0) - village.now.0 as f64 / 1e6
+    };
+    let before = time_of_a_call(&mut village);
+    let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
+    let name = ParcelId { slot: ledger.roster.find(identity(liar).id()).unwrap().0, index: 0 };
+    let first = round_under_way(&mut village, 0) + 1;
+    let versions = (first.0..ledger.head.0 + WINDOW).map(|it| (Round(it), 0)).chain([(first, 1)]);
+    for (round, fraction) in versions {
+        let mut items = Vec::new();
+        Item::Change(Change::End(End::at(ledger.period() - 20, 0))).write(&mut items);
+        let header = Header { round, name, sequence: 9999, fraction };
+        let parcel = Parcel::sign(&ledger.scope(round).history, &identity(liar), header, &items);
+        hand_over(&mut village, liar, &[0, 1, 2, 3], &parcel);
+    }
+    village.run(6.0);
+    let gained = time_of_a_call(&mut village) - before;
+    assert!(gained.abs() < 0.25, "{gained}");
+}
+
+/// The liar ends every round early, and hands half of the seats a second parcel as they are about to vote.
+#[test]
+fn a_liar_that_contests_every_early_round_soon_has_whole_periods() {
+    let (mut village, liar) = (brisk_world(4, |_| {}), 3);
+    village.with(liar, |peer, _| peer.be_liar());
+    village.houses[0].expired = Some(Vec::new());
+    let mut named = round_under_way(&mut village, 0);
+    let (mut over, mut open, mut waits) = (named, Vec::new(), Vec::new());
+    for step in 0..1000 {
+        let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
+        let slot = ledger.roster.find(identity(liar).id()).unwrap().0;
+        let sign = |round, index, change| {
+            let (name, mut items) = (ParcelId { slot, index }, Vec::new());
+            Item::Change(change).write(&mut items);
+            let header = Header { round, name, sequence: 9999, fraction: 0 };
+            Parcel::sign(&ledger.scope(round).history, &identity(liar), header, &items)
+        };
+        while named < ledger.head + WINDOW - 2 {
+            named = named + 1;
+            let end = Change::End(End::at(ledger.period() - 20, 0));
+            hand_over(&mut village, liar, &[0, 1, 2, 3], &sign(named, 0, end));
+        }
+        let current = round_under_way(&mut village, 0);
+        village.run(0.01);
+        for round in over.max(ledger.head + 1).0..current.0 {
+            hand_over(&mut village, liar, &[0, 1], &sign(Round(round), 1, Change::Ready));
+        }
+        over = over.max(current);
+        if step % 20 == 0 && step < 900 {
+            open.push((village.publish(0, "honest").unwrap(), step));
+        }
+        let answered = open.extract_if(.., |it| village.houses[0].answers.contains_key(&it.0));
+        waits.extend(answered.map(|it| (step - it.1) * 10));
+    }
+    assert!(open.is_empty() && waits.iter().all(|&ms| ms < 500), "{waits:?}");
+}
+
+fn has_sealed_a_snapshot(village: &mut Village) -> bool {
+    village.with(0, |peer, _| !peer.ledger().unwrap().snapshots.sealed.is_empty())
+}
+
+/// Once one of two games is taken to be closed, the other's hash is sealed unchecked.
+#[test]
+fn a_game_has_a_minute_to_match_a_snapshot_however_many_rounds_pass() {
+    let mut village = brisk_world(2, |_| {});
+    play(&mut village, 1.0);
+    let head = status(&mut village, 0).round;
+    village.offer([0], &snapshot(1, "unchecked", 10));
+    play(&mut village, 55.0);
+    assert!(status(&mut village, 0).round.since(head) > 1000);
+    assert!(!has_sealed_a_snapshot(&mut village));
+    play(&mut village, 12.0);
+    assert!(has_sealed_a_snapshot(&mut village));
+}
+
+/// Each game takes a snapshot every second, and keeps its last four.
+#[test]
+fn games_that_are_three_seconds_apart_seal_a_snapshot() {
+    let mut village = brisk_world(2, |_| {});
+    let mut taken = Vec::new();
+    for _ in 0..20 {
+        play(&mut village, 1.0);
+        let position = village.houses[0].events.len() as u64;
+        taken.push(Manifest::of(&snapshot(position, "state", 10)).unwrap());
+        for (index, lag) in [(0, 0), (1, 3)] {
+            let held = Vec::from_iter(taken.iter().rev().skip(lag).take(4).cloned());
+            village.with(index, |peer, _| peer.offer_snapshots(held));
+        }
+    }
+    assert!(early_rounds(&mut village, 0) > 200 && has_sealed_a_snapshot(&mut village));
 }
 
 /// One world of three to seven under random load, kills, power cuts, cuts and changes of its paths. Returns how
