@@ -125,7 +125,7 @@ and a replay takes longer. An idle world sends and writes what it did.
 ## What is open
 
 1. **One liar can make honest calls take 2 to 3 s.** It names an end for every round, and hands half the seats a second parcel just after each. Only honest publishers
-   refrain when rounds pile up. The likely cure is for a peer to ask for a tempo of zero when several rounds in a second are contested.
+   refrain when rounds pile up. The likely cure is for a peer to ask for a tempo of zero when several rounds in a second are contested. [5840](5840-early-ends-under-faults.md) mends this, and the equivocator's case of the next.
 2. **A round that seats ended early, and that is then sealed empty or with a veto, takes a whole period.** Clocks then jump forward, so world time gains up to a period each time.
    It would be better for the clock to wait.
 3. **Some waits still count rounds,** and so pass up to eight times sooner: a suspension, the bar on an equivocator, the trustees' time to sign, the life of a client's signed event, the interval between checkpoints, and a council's epoch.
