@@ -136,3 +136,15 @@ and a replay takes longer. An idle world sends and writes what it did.
 7. **The tempo is stored behind a mark of its own,** so that a ledger without one kept its bytes. It can become a plain field of version 3 until that is released. `ENDS_EARLY` can go once the default has held.
 8. **At `32b8bb5e`, `fuzz --seed 2000156` had five newcomers stop as diverged,** in a world with lying contacts and no lasting ones. It passes before and after that commit. Its paths are probably too long for a tempo, so the members' words may only have moved the run. The cause is not known.
 9. A friend 140 ms away has its first 60 calls refused while it learns to stamp ahead, with or without early ends.
+
+## Tests whose premises changed
+
+These assumed that a call takes over 150 ms, or counted rounds as time.
+
+| Test | Change |
+|---|---|
+| Two stories of keys, and the ban of a client | They act 50 ms after the call in a world with a tempo, and 150 ms after it otherwise |
+| `councils_hand_over_and_a_peer_that_was_away_follows_the_handovers` | Each tick lasts at least 0.5 s, as it did when calls were slower |
+| `nor_the_rest_of_those_once_they_have_fetched_the_first_again`, and three known issues | They run in whole periods. With a tempo the first loses its point, one fails its premise, and two do not show |
+| `a_client_whose_standby_dies_with_its_gateway_misses_nothing` | It runs both ways, and counts both from the quickest event in whole periods |
+| The two tests of world time's pace in `deadline.rs` | They count periods |
