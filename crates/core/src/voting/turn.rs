@@ -261,9 +261,12 @@ impl Outlook {
                 spread.push(net, &parcel, ledger);
             }
             // Those that were made during an outage have missed whoever was away, and would divide the seats.
-            let (attempt, age) = (open.attempt(), (net.now, timing.patience));
-            for parcel in open.suggestions.take_old(attempt, &open.pool, age) {
-                spread.announce(net, &parcel);
+            // Behind a slow relay they are old for no such reason, and there is no room for their names.
+            if !net.has_slow_relay() {
+                let (attempt, age) = (open.attempt(), (net.now, timing.patience));
+                for parcel in open.suggestions.take_old(attempt, &open.pool, age) {
+                    spread.announce(net, &parcel);
+                }
             }
         }
     }
