@@ -23,7 +23,7 @@ The hubs' queues then make every step late, so the storm needs no trigger to go 
 ## The cure
 
 - A seat times out or repeats in at most its eight oldest overdue rounds. Each answer makes room for another.
-- A suggestion leaves at three quarters of the seat's real timeout.
+- In a council with hubs, a suggestion leaves at three quarters of the seat's real timeout.
 - A sluggish world waits 4 s for its hubs, and not 1. Standbys stay at work only while hubs are silent.
 - Empty rounds share a vote after a hold too, and a first repeat carries no certificates.
 - A crowd says no hello until the world moves. About 256 then share every fourth round, and one that was left out draws from twice as many.
@@ -77,6 +77,8 @@ Nearly all peers were live after 5 to 6 s even before. A burst of restamped even
 | A growing pause between a collector's sums | No gain |
 | A limit of four overdue rounds | No better than eight |
 | Holding back first votes too | It ended the storm, but would cap a loaded world's pace. Not run under load |
+| The limit of eight behind a slow relay too | Twenty friends failed on 5 seeds of 12, and 2 without it |
+| Later suggestions, and standbys only for silent hubs, in small councils too | Those friends stopped for up to 8 s on the 12 seeds, and 3 s without. Two seeds fail either way |
 | Hellos in every round, fewer in each | Every round then needs its own vote, and 24 were contested |
 | A longer lead for hellos; a turn in every 16th round; a longer wait for drafts | No clear gain on six runs each |
 

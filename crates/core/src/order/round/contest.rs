@@ -127,9 +127,11 @@ impl OpenRound {
         let Some(seat) = seat.filter(|_| is_ready) else { return Vec::new() };
         // The first suggestions travel while the timeouts are collected. One that came late would
         // divide the seats, so each suggester starts a little early, or as soon as another has.
+        // Only hubs' queues put that off: behind a slow relay the suggestion is as slow as the vote.
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
             && (seat.is_nearly_overdue(net.now)
+                || (!net.has_hubs && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
