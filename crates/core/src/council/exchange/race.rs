@@ -150,8 +150,9 @@ impl Exchange {
         } else if let Some(race) = count.and_then(|it| it.race.as_mut()) {
             let is_missed = !race.has_backers && proof.step != Step::Fast;
             record.missed = record.missed << 1 | u8::from(is_missed);
-            record.probation =
-                if is_missed { PROBATION_ROUNDS[1] } else { record.probation.saturating_sub(1) };
+            // Nobody waits for a quiet batch, and a world's first one waits for handshakes.
+            let renewed = PROBATION_ROUNDS[usize::from(!proof.is_quiet())].max(record.probation);
+            record.probation = if is_missed { renewed } else { record.probation.saturating_sub(1) };
             race.is_over = true;
         }
         if term.has_fast_proofs() && term.council.has_ingress() {
