@@ -824,3 +824,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5300](5300-seats-near-the-top.md) Hubs introduce seats to parents near the top of the trees, and parcels leave at once
+- [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
