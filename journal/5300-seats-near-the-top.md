@@ -17,9 +17,31 @@ All figures are simulated, in milliseconds from the round's end unless they say 
 | And a lead that is 10 ms shorter, and busy publishers using up to 15 hubs | 86/144 | 144/188 | 220/296 | | 2.14 | 55% |
 
 The shorter lead brings the draft 10 ms nearer the call. It does nothing for the set, which only seems later because the round ends sooner after the call. A lead that was shorter by 6 ms more gained nothing, and trebled the late submissions.
-The busiest line is a hub's. Those runs lasted 3 s, and hubs' loads even out over the first five: see [5301](5301-what-a-hub-spends.md).
+The busiest line is a hub's: see [5301](5301-what-a-hub-spends.md).
 
 At 10,000 peers, with the repeated tails below, a seat had the set after 224/312 and a member after 256/352 (303/399 before). A call waited 88/168 for its round's end (105/237 before).
+
+## Old against new, at 10,000 peers
+
+These are `27f454bb` and `f7490c6a` in turn, on three fresh seeds, for 7 s without the first. The new one also has [one vote](5001-racing-the-two-votes.md), and no repeated tails. No run had a miss, a violation or a contested round.
+
+```sh
+printf 'name = "q"\ncalm_s = 4\n' > q.toml; murmuration-lab sim q.toml --peers 10000 --seconds 7 --seed 5301 --from-s 1
+```
+
+| Seed | | Call to delivery, p50/p99 | Call to round's end, p50/p99 | Seat has the set, p50/p90 | Member has the proof | Busiest line |
+|---|---|---|---|---|---|---|
+| 5301 | Old | 649/788 | 100/236 | 296/392 | 544/576 | 49% |
+| | New | 637/**810** | **156**/252 | 216/280 | 472/512 | **62%** |
+| 5302 | Old | 728/840 | **172**/264 | 296/392 | 560/592 | 52% |
+| | New | 576/686 | 88/156 | 228/304 | 480/512 | **78%** |
+| 5303 | Old | 652/761 | 100/196 | 304/392 | 544/576 | 51% |
+| | New | 582/747 | 90/184 | 228/296 | 480/528 | **61%** |
+
+About 96% of the seats that have no other role were within two hops of a feeder. The set comes about 95 ms sooner at p90, but **the p99 is not yet 650 ms, and hubs give more of their lines.**
+
+On two runs, one old and one new, most calls waited a round too long. That looks like the rule by which a publisher sends a round sooner if over a tenth of the hubs say that they are slow, though we did not trace it.
+Counting only fresh answers had made that rule worse: a publisher has about five of those, so one busy or lying hub was enough. It now takes a majority. That was not measured at this size.
 
 ## Finding a parent
 
@@ -53,8 +75,11 @@ A hub had compared its true uplink with what a parent asked for, while its heart
 |---|---|---|
 | `hitches`, 600 peers | 636/878 | 619/855 |
 
+With one vote too, and a tenth of 1,000 peers lying as parents, it was 522/632 against 611/729 before. Among 1,200 peers with a new council of 400 seats every 96 rounds it was 539/662.
+No cheater in the lab lies in introductions, so only a unit test covers that.
+
 ## What is left
 
 - A region with under three hubs sends each parcel abroad, which adds 45 ms to its calls. Those calls were the p99 at 1,000 peers on seed 1. Taking two near hubs as enough was not tried.
-- A new council's seats climb while the old one's still sit, and there are not places for both. That was not measured.
+- A new council's seats climb while the old one's still sit, and at 10,000 peers there are not places for both. That was not measured.
 - Each of some 600 followers pings every feeder. Hubs could introduce those too.

@@ -2,7 +2,17 @@
 
 **The problem.** Among 10,000 peers the busiest hub took 48% of a core and 49% of a line, and we want 30% and 50%. One vote was to halve its sums. At first it added to them, and so did [more feeders](5300-seats-near-the-top.md): at 3,000 peers the busiest took 57% and 69%.
 
-**The result.** Hubs send fewer sums and share their subscribers more evenly. **That does not reach 30% of a core.** All figures are simulated, each from the last 2 s of one run of 3 to 6 s.
+**The result.** Hubs send fewer sums and share their subscribers more evenly. **That misses both limits at 10,000 peers, and the line is worse than before.** All figures are simulated, each from the last 2 s of one run of 3 to 6 s unless it says otherwise.
+
+| 10,000 peers, the last 4 s of 7, [seeds 5301 to 5303](5300-seats-near-the-top.md#old-against-new-at-10000-peers) | Share of a core: mean, most | Mbit/s of 50: mean, most |
+|---|---|---|
+| Hub | 43 to 44%, 49 to 51% | 21 to 22, 30 to 37 |
+| Feeder | 22%, 27% | 20, 24 to 25 |
+| Seat | 15%, 19 to 21% | 6 to 7, 23 to 26 |
+| Member | 10%, 14% | 1, 23 |
+
+With two votes a member had taken 8% and a seat 12%. A fast proof has half as many signers again, and so is longer and dearer to check. The seats' figure suggests that hubs were on probation too, which we did not confirm.
+By calculation proofs are now about 5 Mbit/s of the mean hub's line, and 14 of one that has all the subscribers it takes. **Start there:** find why hubs are on probation, pack a fast proof's signers as one list, and have peers that a full hub refuses choose another. Then try two crews.
 
 ## Where it goes
 
