@@ -828,6 +828,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5001](5001-racing-the-two-votes.md) Racing a fast proof against the two votes, and what coded pieces would add
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5300](5300-seats-near-the-top.md) Hubs introduce seats to parents near the top of the trees, and parcels leave at once
+- [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
 - [5200](5200-the-interval-follows-the-processor.md) The interval follows the wait for the processor, and a new load starts slowly
 - [5201](5201-a-wave-of-joins.md) Sponsors pace a wave of joins by the crowd that they see
 - [5202](5202-retries-after-a-hold.md) Retries after a hold wait, and cut no ration
