@@ -260,8 +260,8 @@ fn a_liar_that_contests_every_early_round_soon_has_whole_periods() {
     village.with(liar, |peer, _| peer.be_liar());
     village.houses[0].expired = Some(Vec::new());
     let mut named = round_under_way(&mut village, 0);
-    let (mut over, mut open, mut waits) = (named, Vec::new(), Vec::new());
-    for step in 0..1000 {
+    let (mut over, mut rounds, mut open, mut waits) = (named, Vec::new(), Vec::new(), Vec::new());
+    for step in 0..8000 {
         let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
         let slot = ledger.roster.find(identity(liar).id()).unwrap().0;
         let sign = |round, index, change| {
@@ -275,17 +275,17 @@ fn a_liar_that_contests_every_early_round_soon_has_whole_periods() {
             let end = Change::End(End::at(ledger.period() - 20, 0));
             hand_over(&mut village, liar, &[0, 1, 2, 3], &sign(named, 0, end));
         }
-        let current = round_under_way(&mut village, 0);
-        village.run(0.01);
-        for round in over.max(ledger.head + 1).0..current.0 {
-            hand_over(&mut village, liar, &[0, 1], &sign(Round(round), 1, Change::Ready));
+        rounds.push(round_under_way(&mut village, 0));
+        while step >= 10 && over < rounds[step - 10] {
+            hand_over(&mut village, liar, &[0, 1], &sign(over, 1, Change::Ready));
+            over = over + 1;
         }
-        over = over.max(current);
-        if step % 20 == 0 && step < 900 {
+        village.run(0.001);
+        if step % 300 == 0 && step < 7000 {
             open.push((village.publish(0, "honest").unwrap(), step));
         }
         let answered = open.extract_if(.., |it| village.houses[0].answers.contains_key(&it.0));
-        waits.extend(answered.map(|it| (step - it.1) * 10));
+        waits.extend(answered.map(|it| step - it.1));
     }
     assert!(open.is_empty() && waits.iter().all(|&ms| ms < 500), "{waits:?}");
 }
