@@ -62,3 +62,27 @@ All four new runs met every condition of the scenario, and none of the old ones 
 - A timer that is always late, as on Windows, is allowed for up to 10 ms. That has a unit test, and was not run on Windows.
 - The run of 5,000 was not repeated. Its machines also waited for cores, so they may still skip some rounds.
 - **The bytes of a round are still set apart,** by rations, the warning of a surge and the relief of narrow downlinks. Each answers to lines and not to processors.
+
+## With one vote, 240 peers are slow again
+
+The real runs above had two votes. After the merge with sealing on one vote, `one-machine` with 240 peers had these p99s, in simulated runs of 10 s on seeds 2 and 7.
+
+| | Seed 2 | Seed 7 |
+|---|---|---|
+| As merged | 1,945 | 1,789 |
+| No race for a fast proof while a third of the rounds are skipped, unless backers are always in time | 1,555 | 1,697 |
+| No race at all | 1,017 | 1,520 |
+| A slow start that skips 10 rounds | 1,790 | 1,632 |
+
+The wait for the processor rises twice as fast at the start of the load, and one or two rounds are contested. So the race probably costs more than such a machine has to spare.
+
+The only real runs of the merged code, for 20 s, were on a machine that lost 5 to 11 of its 32 cores to other tenants. They cannot be compared with those above, and all failed.
+
+| Peers | Seed | As merged: p99 (ms), hung calls | With no race while a third of the rounds are skipped |
+|---|---|---|---|
+| 240 | 52021 | 7,856, 5,738 | 6,174, 442 |
+| 240 | 52022 | 23,065, 23,691, and 4 million misses | 13,405, 20,398 |
+| 175 | 52021 | 1,906, 0 | |
+| 120, of which 30 shared two cores | 52021 | 2,889, 102, and 887 misses | |
+
+**The next step** is to stop the race while rounds are skipped, and to time that on a quiet machine. Those runs also show that a world which is still short of time with twelve rounds skipped refuses too little.
