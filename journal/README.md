@@ -158,6 +158,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1641](1641-whole-program-optimisation.md) | Whole-program optimisation, measured within one swarm | Yes |
 | [1820](1820-our-own-curves.md) | Our own arithmetic for AVX-512, built and not used | Yes |
 | [1821](1821-many-small-cuts.md) | Small cuts to a peer's processor time, and what is left | Yes |
+| [5500](5500-cold-caches.md) | The roofline of a real peer, huge pages, and why tuning is nearly spent | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | **In part.** 4400 replaces its native hosts |
 | [4400](4400-one-engine-on-a-module.md) | One engine, on a module | Yes |
 | [4401](4401-allowances.md) | Allowances of steps | Yes |
@@ -824,3 +825,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5600](5600-leaping-to-a-snapshot.md) A peer leaps to the newest snapshot, and fetches its history afterwards
+- [5601](5601-fetching-what-changed.md) A snapshot is rebuilt from an older one, and nothing drops a download
+- [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
+- [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
+- [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
