@@ -161,7 +161,8 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         lag: 3,
         least_claim: 150,
         delay: 9,
-        doublings: 1,
+        early: 0,
+        skips: 1,
     };
     vec![
         Frame::Heartbeat(heartbeat),

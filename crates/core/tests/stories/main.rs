@@ -71,6 +71,7 @@ mod stages;
 mod steps;
 mod stragglers;
 mod surrounded;
+mod tempo;
 mod tentative;
 mod trailing;
 mod updates;
