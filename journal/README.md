@@ -836,3 +836,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
+- [5800](5800-attacking-one-vote.md) Attacking one vote: it stayed safe, and seats that hold many sets or an unfetchable one stalled it

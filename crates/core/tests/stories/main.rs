@@ -14,6 +14,7 @@
 mod amendments;
 mod attacks;
 mod blobs;
+mod bound_seats;
 mod bounds;
 mod calls;
 mod clients;

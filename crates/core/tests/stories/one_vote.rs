@@ -15,10 +15,10 @@ use crate::village::Village;
 /// Of these 37 are a quorum, 47 after a reboot, and 60 a fast one.
 const SIZE: usize = 66;
 /// What is left of a frame that is lost.
-const LOST: Frame = Frame::Have(Round(0), Vec::new());
+pub const LOST: Frame = Frame::Have(Round(0), Vec::new());
 
 /// A world that has been busy for a while, its 16 hubs, and the other seats.
-fn town(version: LedgerVersion) -> (Village, Vec<usize>, Vec<usize>) {
+pub fn town(version: LedgerVersion) -> (Village, Vec<usize>, Vec<usize>) {
     let is_outdated = version < LedgerVersion::NEWEST;
     let mut village =
         Village::founded((version, Line::Strong), SIZE, 0, |it| it.is_outdated = is_outdated);
@@ -31,7 +31,7 @@ fn town(version: LedgerVersion) -> (Village, Vec<usize>, Vec<usize>) {
 }
 
 /// Has some peers publish in each of so many rounds.
-fn trade(village: &mut Village, traders: &[usize], rounds: usize) {
+pub fn trade(village: &mut Village, traders: &[usize], rounds: usize) {
     for _ in 0..rounds {
         traders.iter().for_each(|&it| _ = village.publish(it, "a trade"));
         village.run(0.1);
@@ -132,7 +132,7 @@ fn a_set_that_one_hub_has_sealed_unseen_is_sealed_by_the_rest_even_after_a_power
 
 /// Cuts the world into two sides of hubs with their seats, until each side holds a set of its own for one round.
 /// Returns the sides, which are still apart.
-fn divide(village: &mut Village, hubs: &[usize], others: &[usize]) -> [Vec<usize>; 2] {
+pub fn divide(village: &mut Village, hubs: &[usize], others: &[usize]) -> [Vec<usize>; 2] {
     let chosen = Rc::new(RefCell::new(BTreeMap::new()));
     let held = Rc::new(RefCell::new(BTreeMap::<Round, BTreeMap<usize, Digest>>::new()));
     let (noted, holders) = (chosen.clone(), held.clone());

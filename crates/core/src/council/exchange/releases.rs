@@ -14,12 +14,15 @@ use crate::chain::sum::{Statement, Sum};
 use crate::council::tally::Tally;
 use crate::net::Net;
 use crate::timeouts;
+use crate::types::codec::{pack, prefix};
 use crate::types::{PeerId, Round, Time};
-use crate::vote::{Digest, Memory, Step};
+use crate::vote::{Attempt, Digest, Memory, Step};
 use crate::wire::Message;
 
 /// A seat is sent at most so many sums at a time. If its release has more, it gets others each time that it asks.
 const MAX_SUMS: usize = 64;
+/// From this attempt on, all seats also send their releases to one that the attempt's lot draws.
+const DRAWN_COLLECTOR_ATTEMPT: Attempt = 4;
 
 /// A seat's wish to be released in one round.
 pub(super) struct Plea {
@@ -28,6 +31,29 @@ pub(super) struct Plea {
 }
 
 impl Exchange {
+    /// Sends a late release to one seat that gets them all. Where seats back many sets, each is a minority that no
+    /// collector passes on. Timeouts still end each attempt, so no vote is repeated until it goes to each seat in turn.
+    pub(super) fn send_to_drawn_collector(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        vote: &Arc<Sum>,
+    ) {
+        let Statement { round, attempt, step, anchor, .. } = vote.statement;
+        if step != Step::Release || attempt < DRAWN_COLLECTOR_ATTEMPT {
+            return;
+        }
+        let council = &ledger.term(round).council;
+        let lot = u32::from_le_bytes(prefix(blake3::hash(&pack(&(anchor, attempt))).as_bytes()));
+        let to = council.id((lot as usize % council.len()) as u16);
+        // As a repeat, so that it does not go on serving them.
+        if to == self.me {
+            self.on_vote(net, ledger, (to, attempt), vote.clone(), true);
+        } else {
+            self.mail.push((to, Message::Vote { vote: vote.clone(), again: true }));
+        }
+    }
+
     /// Notes that a seat backs a set, in a round whose first attempt this peer knows to have failed.
     pub(super) fn plead(&mut self, net: &Net, seat: PeerId, round: Round, backed: Digest) {
         let is_fresh = |then| net.now.since(then) < net.duration(timeouts::RESEND_SUM);

@@ -61,6 +61,13 @@ impl OpenRound {
         Self::can_suggest(&set).then_some(Choice::Set(set))
     }
 
+    /// Other seats may be bound to a set that has no certificate, and that this one's pool is too full to take.
+    pub(super) fn make_room_for_held_set(&mut self) {
+        if self.support > Support::None && self.attempt() > HASTY_ATTEMPTS {
+            self.pool.make_room(self.attempt());
+        }
+    }
+
     /// Whether a sum would show its seat some more who dissent from the set that it backs, and is worth checking.
     /// Liars can send their true votes one by one, so a seat checks only a few sums, and more in each attempt.
     pub fn lacks_dissent(
