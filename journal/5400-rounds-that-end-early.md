@@ -125,7 +125,7 @@ and a replay takes longer. An idle world sends and writes what it did.
 ## What is open
 
 1. **One liar can make honest calls take 2 to 3 s.** It names an end for every round, and hands half the seats a second parcel just after each. Only honest publishers
-   refrain when rounds pile up. The likely cure is for a peer to ask for a tempo of zero when several rounds in a second are contested.
+   refrain when rounds pile up. The likely cure is for a peer to ask for a tempo of zero when several rounds in a second are contested. [5840](5840-early-ends-under-faults.md) mends this, and the equivocator's case of the next.
 2. **A round that seats ended early, and that is then sealed empty or with a veto, takes a whole period.** Clocks then jump forward, so world time gains up to a period each time.
    It would be better for the clock to wait.
 3. **Some waits still count rounds,** and so pass up to eight times sooner: a suspension, the bar on an equivocator, the trustees' time to sign, the life of a client's signed event, the interval between checkpoints, and a council's epoch.
@@ -136,3 +136,15 @@ and a replay takes longer. An idle world sends and writes what it did.
 7. **The tempo is stored behind a mark of its own,** so that a ledger without one kept its bytes. It can become a plain field of version 3 until that is released. `ENDS_EARLY` can go once the default has held.
 8. **At `32b8bb5e`, `fuzz --seed 2000156` had five newcomers stop as diverged,** in a world with lying contacts and no lasting ones. It passes before and after that commit. Its paths are probably too long for a tempo, so the members' words may only have moved the run. The cause is not known.
 9. A friend 140 ms away has its first 60 calls refused while it learns to stamp ahead, with or without early ends.
+
+## Tests whose premises changed
+
+These assumed that a call takes over 150 ms, or counted rounds as time.
+
+| Test | Change |
+|---|---|
+| Two stories of keys, and the ban of a client | They act 50 ms after the call in a world with a tempo, and 150 ms after it otherwise |
+| `councils_hand_over_and_a_peer_that_was_away_follows_the_handovers` | Each tick lasts at least 0.5 s, as it did when calls were slower |
+| `nor_the_rest_of_those_once_they_have_fetched_the_first_again`, and three known issues | They run in whole periods. With a tempo the first loses its point, one fails its premise, and two do not show |
+| `a_client_whose_standby_dies_with_its_gateway_misses_nothing` | It runs both ways, and counts both from the quickest event in whole periods |
+| The two tests of world time's pace in `deadline.rs` | They count periods |
