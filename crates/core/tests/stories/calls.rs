@@ -145,8 +145,7 @@ fn calls_end_in_time(
 }
 
 #[test]
-#[should_panic(expected = "a call hangs")]
-fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
+fn no_call_hangs_while_five_seats_wait_for_three_that_have_rebooted() {
     let mut village = Village::of(5);
     village.far.extend((0..5).map(|index| (index, Duration::from_millis(100))));
     village.run(3.0);
