@@ -10,7 +10,7 @@ It found no way to seal two sets within the bound. It found two ways to stall a 
   Catch-up, quiet stretches and clients all go through `Notary::judge`, with the term's version. A log that lacks its prevote in a fast proof is found out.
 - **Seventy real daemons** (the trial `one_vote`, four seeds, rounds of 250 ms, 10 events a second, on four busy cores). Each seed had a pause of half, a cut in two, the death of 24, a cut with a reboot of all, and a reboot of all with ten old disks.
   One vote sealed at least 20 rounds before and after each, and no promise was broken. One seed had the two cures below.
-- **The fuzzer** seldom draws over 64 seats, so `--large-councils` does nothing else. The machine was full, and only 19 seeds ran, before the cures. All passed.
+- **The fuzzer** seldom draws over 64 seats, so `--large-councils` does nothing else. The machine was full, and only 19 seeds ran, before the cures. All passed. One more ran out of time in a batch that we had paused, and passed alone.
 
 ## Many sets, and nobody to add up their dissent
 
