@@ -16,6 +16,15 @@ All runs are simulated, with 100 peers and the load cut to 29 s. Each cell gives
 | 12; 10 | The same, from twice the usual usage | 4.1, 5.9, 4.4, 4.4* |
 | **15; 12** | The same | 4.5, 5.2, 4.4, 4.5, 4.3, 4.9 |
 
-So for 3 s after the pause, retries wait in their publishers' queues and are not refused. Stamping is still paced by the room that the lines have, and a call that would wait over a second is still refused. Shorter pauses let the held calls and the retries meet, which made some peers late.
+The last row was built as `c595a09c`. For 3 s after the pause, retries waited in their publishers' queues and were not refused. Shorter pauses let the held calls and the retries meet, which made some peers late.
 
-**One seed of six is over 5 s,** and the scenario's own limit of 3 s is still missed. Sealing the open rounds alone takes that long.
+## It was taken back
+
+It admits more just when weak lines have the least room. These are single runs on seed 1, after other changes to the vote.
+
+| | With it | Without |
+|---|---|---|
+| `heal-split`, with no lasting contacts and with three: seconds until the last refusal | 5.2, 5.2 | 6.3, 6.2 |
+| `heal-minority` at 400 peers: the same | 17.9, with 5 relapses | 7.0 |
+
+An earlier build with it also hung 218 calls in the second scenario, and had a late delivery in the first. **So publishing still needs 6 to 7 s.** The next thing to try is to allow this only where the whole world stood still, and not at peers that are catching up with one that went on.

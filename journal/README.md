@@ -832,7 +832,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
 - [5200](5200-the-interval-follows-the-processor.md) The interval follows the wait for the processor, and a new load starts slowly
 - [5201](5201-a-wave-of-joins.md) Sponsors pace a wave of joins by the crowd that they see
-- [5202](5202-retries-after-a-hold.md) Retries after a hold wait, and cut no ration
+- [5202](5202-retries-after-a-hold.md) Letting retries after a hold wait was tried, and taken back
 - [5600](5600-leaping-to-a-snapshot.md) A peer leaps to the newest snapshot, and fetches its history afterwards
 - [5601](5601-fetching-what-changed.md) A snapshot is rebuilt from an older one, and nothing drops a download
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
