@@ -85,4 +85,16 @@ The only real runs of the merged code, for 20 s, were on a machine that lost 5 t
 | 175 | 52021 | 1,906, 0 | |
 | 120, of which 30 shared two cores | 52021 | 2,889, 102, and 887 misses | |
 
-**The next step** is to stop the race while rounds are skipped, and to time that on a quiet machine. Those runs also show that a world which is still short of time with twelve rounds skipped refuses too little.
+## When skipping is not enough
+
+In [`famine`](../scenarios/famine.toml) the world skips twelve rounds within a second, and seals still take over 2 s. One contested round then hangs calls. These are simulated, and each row adds to the one above.
+
+| | Hung calls on seed 1 | Accepted |
+|---|---|---|
+| Calls wait half as long to be stamped in such a world | None at first, and 618 after other changes to the vote | 100% |
+| No race while over half of the rounds are skipped | 24 | 100% |
+| The busiest publishers are cut while a round is a second late | 0, as on seeds 2 and 3 | 96% |
+
+The p99 is still 3.0 to 3.6 s, so that test has little margin.
+
+**The next step** is to stop the race already while a third of the rounds are skipped, and to time that on a quiet machine.

@@ -26,6 +26,8 @@ const USUAL_ROUND: Duration = Duration::from_millis(100);
 const RELAY_TURNS: f64 = 20.0;
 /// Few waits for the processor are longer than this many times their mean.
 const LONGEST_WAITS: u32 = 4;
+/// The pressure in a world that is behind although it skips all that it can. It cuts the busiest publishers.
+const SPENT_PRESSURE: f64 = 0.6;
 /// Joins may take this share of each peer's time, and half as much for each so many rounds that the world skips.
 const JOINS_SHARE: (f64, f64) = (0.3, 3.0);
 
@@ -34,6 +36,8 @@ pub(crate) struct Budget {
     round: Duration,
     cpu_lag: CpuLag,
     slack: Slack,
+    /// The next round has waited for over [`SLOW_SEAL`].
+    is_behind: bool,
     interval: Interval,
 }
 
@@ -49,6 +53,7 @@ impl Budget {
         is_very_late: bool,
         (head, unsealed): (Round, u64),
     ) {
+        self.is_behind = unsealed > 0;
         self.cpu_lag.note(late, apart, unsealed);
         self.cpu_lag.note_spell(is_very_late, apart, head);
     }
@@ -133,6 +138,11 @@ impl Budget {
         self.is_world_slow() && self.interval.mean_stride() >= LONGEST_STRIDE as f64
     }
 
+    /// Whether it skips over half of the rounds. It then has no time for work that may only make a round quicker.
+    pub fn is_crowded(&self) -> bool {
+        self.interval.mean_stride() > 2.0
+    }
+
     /// By how much this peer's hops are slower than the usual voter's.
     pub fn slowness(&self) -> Duration {
         self.slack.slowness
@@ -155,7 +165,11 @@ impl Budget {
 
     /// From 0 to 1, how nearly the world has stopped while this peer was short of time.
     pub fn pressure(&self) -> f64 {
-        self.cpu_lag.pressure()
+        self.cpu_lag.pressure().max(if self.is_spent() && self.is_behind {
+            SPENT_PRESSURE
+        } else {
+            0.0
+        })
     }
 
     /// How far the `head` has fallen behind the timer while every tick was very late.

@@ -71,7 +71,9 @@ pub(super) struct Race {
 impl Count {
     /// Whether late prevotes are worth passing on, since they may yet make a fast proof.
     pub(super) fn is_racing(&self, net: &Net) -> bool {
-        self.race.is_some_and(|it| !it.is_over) && !net.budget.is_world_slow()
+        self.race.is_some_and(|it| !it.is_over)
+            && !net.budget.is_world_slow()
+            && !net.budget.is_crowded()
     }
 
     /// When the certificate that it keeps back must go.
@@ -168,5 +170,6 @@ impl Exchange {
         let Record { missed, probation, .. } = self.record;
         missed.count_ones() <= MISSED_OF_EIGHT
             && (!net.budget.is_world_slow() || probation <= NOTICE_ROUNDS)
+            && !net.budget.is_crowded()
     }
 }
