@@ -67,6 +67,14 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
       return most;
     };
     assert.ok((await visit()) > 4_000_000);
+    // Joining does not wait for the snapshot to be stored, and a reload would end that write.
+    const isStored = async () => {
+      const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const database = await result(indexedDB.open("murmuration-snapshot"));
+      const count = await result(database.transaction("murmuration-snapshot").objectStore("murmuration-snapshot").count());
+      return database.close(), count > 0;
+    };
+    await until(() => page.evaluate(isStored));
     await chromium.load(page);
     assert.ok((await visit()) < 1_000_000);
   });
