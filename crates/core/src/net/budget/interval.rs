@@ -24,8 +24,10 @@ const MARGINS: (f64, f64) = (2.0, 4.0);
 const FALL: (f64, f64) = (0.04, 6.0);
 /// A heartbeat gives the number in these parts of a round.
 const PARTS: f64 = 16.0;
-/// A stream that is this many times its mean over so many rounds, and has so many bytes in a round, has leapt.
-const LEAP: (f64, f64, f64) = (2.5, 32.0, 5000.0);
+/// A stream that is this many times its mean over so many rounds, and has so many bytes more in a round, has leapt.
+const LEAP: (f64, f64, f64) = (2.5, 32.0, 2000.0);
+/// A stream of fewer bytes in a round is too light for that to matter.
+const LEAST_LEAP_BYTES: f64 = 5000.0;
 
 /// What a peer sees of its world's pace.
 #[derive(Clone, Copy)]
@@ -59,7 +61,7 @@ impl Interval {
     pub fn review(&mut self, Pace { usual, wait_rounds, bytes, most_bytes }: Pace) {
         // A queue shows a second late, and drains slowly. So as in TCP's slow start, a new load gets half the rounds
         // until its wait is known.
-        let is_new = bytes > (LEAP.0 * self.mean_bytes).max(LEAP.2);
+        let is_new = bytes > (LEAP.0 * self.mean_bytes + LEAP.2).max(LEAST_LEAP_BYTES);
         self.mean_bytes += (bytes - self.mean_bytes) / LEAP.1;
         let for_new_load = if is_new { BATCH / 2.0 } else { 0.0 };
         let least =
