@@ -30,6 +30,8 @@ const LONGEST_WAITS: u32 = 4;
 const SPENT_PRESSURE: f64 = 0.6;
 /// Joins may take this share of each peer's time, and half as much for each so many rounds that the world skips.
 const JOINS_SHARE: (f64, f64) = (0.3, 3.0);
+/// A tick that is this late ends a pause. What came meanwhile then looks like a queue in the downlink, for about the second time.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
 
 #[derive(Default)]
 pub(crate) struct Budget {
@@ -38,6 +40,8 @@ pub(crate) struct Budget {
     slack: Slack,
     /// The next round has waited for over [`SLOW_SEAL`].
     is_behind: bool,
+    /// How long it has run since a pause, while that is short.
+    since_pause: Option<Duration>,
     interval: Interval,
 }
 
@@ -54,8 +58,15 @@ impl Budget {
         (head, unsealed): (Round, u64),
     ) {
         self.is_behind = unsealed > 0;
+        let running = self.since_pause.map(|it| it + apart).filter(|&it| it < PAUSE.1);
+        self.since_pause = if late >= PAUSE.0 { Some(Duration::ZERO) } else { running };
         self.cpu_lag.note(late, apart, unsealed);
         self.cpu_lag.note_spell(is_very_late, apart, head);
+    }
+
+    /// Whether its machine has only just stood still.
+    pub fn follows_a_pause(&self) -> bool {
+        self.since_pause.is_some()
     }
 
     /// Takes each neighbouring voter's delays, out and back, and the one that it gives as its own. Call this once a round.

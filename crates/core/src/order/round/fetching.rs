@@ -59,7 +59,9 @@ impl OpenRound {
         }
         let here = self.fetch(net, digest, &holders).is_some();
         // A peer that waits for many parcels is overloaded rather than unlucky.
-        if !here && self.pool.awaited() <= params::HEDGED_PARCELS && !net.is_swamped() {
+        // One that has stood still only seems swamped, and a lost request would hold it up until it had to replay.
+        let is_swamped = net.is_swamped() && !(net.has_hubs && net.budget.follows_a_pause());
+        if !here && self.pool.awaited() <= params::HEDGED_PARCELS && !is_swamped {
             self.repair.hedge(net, digest, &holders, members);
         }
     }
