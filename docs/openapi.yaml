@@ -62,12 +62,12 @@ paths:
         Counts since the start, of the rounds that had events. `docs/scenarios.md` lists the roles, stages and waits, which may change between releases.
       responses:
         "200":
-          description: Both maps are by role.
+          description: The counts.
           content:
             application/json:
               schema:
                 type: object
-                required: [times_ms, waits]
+                required: [times_ms, waits, states, prevotes]
                 properties:
                   times_ms:
                     type: object
@@ -75,6 +75,12 @@ paths:
                   waits:
                     type: object
                     description: For each role, the number of rounds by what they waited for.
+                  states:
+                    type: object
+                    description: How often an open round, even an empty one, was found in each state.
+                  prevotes:
+                    type: object
+                    description: The peer's prevotes, by where their sets came from.
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
 

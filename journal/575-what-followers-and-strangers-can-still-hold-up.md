@@ -31,3 +31,6 @@ The replay had ended by then, so that may come back with any other timing.
 **Test.** `strangers_cannot_stall_the_replay_of_a_member_whose_voters_have_all_gone` in [`stories/crowds.rs`](../crates/core/tests/stories/crowds.rs).
 
 **The cost.** A contact sends more copies. A member that has neither a voter nor a contact left still cannot tell whom to ask.
+
+**It came back** when [early ends](5400-rounds-that-end-early.md) moved the run. The honest server had failed once, so it was given one piece at a time, and a later piece always had that place. The liar was asked for the first piece 14 times in a row.
+Once a trusted server has stalled three pieces in a row, each now has one more place, for the first piece alone.

@@ -41,9 +41,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1840](1840-redrafts.md) | Hubs redraft a split round | Yes |
 | [1841](1841-bars-that-split-the-vote.md) | Bars that split the vote, and late gossip | Yes |
-| [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1203](1203-the-fast-path.md) | Why there is no fast path | **No.** 5000 replaced it |
 | [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
-| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | No: [5200](5200-the-interval-follows-the-processor.md) |
 | [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
 | [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 | [1480](1480-a-full-gateway.md) | A full gateway, and two faults of clients that stay | Yes |
@@ -818,17 +818,29 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4201](4201-a-truer-yardstick.md) Stage timings, two faults of the simulator, hubs in the gate, and a fit to a machine of 32 cores
 - [4202](4202-keeping-a-starved-peer-level.md) Keeping a starved peer level, and why abstaining is live
 - [4203](4203-what-only-this-peer-can-send.md) What only this peer can send goes first, and the cures that were rejected
+- [5400](5400-rounds-that-end-early.md) Rounds that end early: small worlds answer in four paths, with no setting
 - [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
 - [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
 - [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
 - [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
+- [5000](5000-the-rules-of-one-vote.md) The rules of one vote: nine tenths back a set, a quorum holds it, and sums of dissent release a seat
+- [5001](5001-racing-the-two-votes.md) Racing a fast proof against the two votes, and what coded pieces would add
 - [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
 - [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
+- [5300](5300-seats-near-the-top.md) Hubs introduce seats to parents near the top of the trees, and parcels leave at once
+- [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
+- [5200](5200-the-interval-follows-the-processor.md) The interval follows the wait for the processor, and a new load starts slowly
+- [5201](5201-a-wave-of-joins.md) Sponsors pace a wave of joins by the crowd that they see
+- [5202](5202-retries-after-a-hold.md) Letting retries after a hold wait was tried, and taken back
 - [5600](5600-leaping-to-a-snapshot.md) A peer leaps to the newest snapshot, and fetches its history afterwards
 - [5601](5601-fetching-what-changed.md) A snapshot is rebuilt from an older one, and nothing drops a download
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
-- [5901](5901-a-new-hot-path-that-is-not-merged.md) A new hot path that is not merged yet: one vote, early ends, the interval and the trees
+- [5800](5800-attacking-one-vote.md) Attacking one vote: it stayed safe, and seats that hold many sets or an unfetchable one stalled it
+- [5100](5100-a-start-that-never-ended.md) A start that never ended: a storm of votes and one of hellos
+- [5101](5101-which-rescues-pay.md) Which rescues of a vote pay, and why there is no single ladder yet
+- [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
+- [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5820](5820-leaps-under-faults.md) Leaps under faults: a backfill that gave up too soon, and fetched history that was dropped

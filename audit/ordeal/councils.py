@@ -90,3 +90,53 @@ async def drawn_hubs(w):
     await w.settle("P30", "hubs were cut off", seats=70)
     await harry(w, peers, 20, at_once=6)
     await w.settle("P30", "the storm", seats=70)
+
+
+@trial(cores=6, seconds=420)
+async def one_vote(w):
+    """Seventy seats seal on one vote. Each fault strikes many of them at once, while that is in use."""
+    w.clients.poll_s = 1
+    peers = await busy_world(w, 70, rate=10, lasting=3, snapshot_every=None, round_ms=250)
+
+    async def seal_on_one_vote(after):
+        await w.settle("P30", after)
+        fast = lambda: peers[0].status.get("totals", {}).get("fast_rounds", 0)
+        before = fast()
+        await w.require("one vote seals rounds", lambda: fast() >= before + 20)
+        w.write("note", text=f"after {after}, one vote has sealed {fast()} rounds of this run of {peers[0].name}")
+
+    async def cut_in_two_and_reboot():
+        await w.cut(side := w.dice.sample(peers, 35), without(peers, *side))
+        await sleep(w.dice.uniform(0.5, 3))
+        await w.kill(*peers)
+        w.reboot(*peers)
+        await w.heal()
+        await start_all(w, peers)
+
+    async def lose_a_third():
+        await w.kill(*(dead := w.dice.sample(peers, 24)))
+        await w.owe("P27", "35% died", w.running, 30)
+        await start_all(w, dead)
+
+    async def cut_in_two():
+        await w.cut(side := w.dice.sample(peers, 35), without(peers, *side))
+        await sleep(w.dice.uniform(2, 8))
+        await w.heal()
+
+    async def pause_half():
+        await w.pause(w.dice.sample(peers, 35), w.dice.uniform(1, 5))
+
+    async def black_out_with_old_disks():
+        copies = {peer: await w.backup(peer) for peer in w.dice.sample(peers, 10)}
+        await sleep(3)
+        await w.kill(*peers)
+        w.reboot(*peers)
+        for peer, copy in copies.items():
+            w.roll_back(peer, copy)
+        await start_all(w, peers)
+
+    faults = [cut_in_two_and_reboot, lose_a_third, cut_in_two, pause_half, black_out_with_old_disks]
+    await seal_on_one_vote("the founding")
+    for fault in w.dice.sample(faults, len(faults)):
+        await fault()
+        await seal_on_one_vote(fault.__name__.replace("_", " "))

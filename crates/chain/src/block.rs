@@ -13,7 +13,8 @@ use crate::params::MAX_SEATS;
 use crate::parcel::{Item, Parcel, ParcelSet};
 use crate::proof::Proof;
 use crate::types::{
-    Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Post, Round, Timestamp, Topic,
+    Event, EventId, Extent, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Post, Round, Timestamp,
+    Topic,
 };
 use crate::vote::Memory;
 
@@ -24,9 +25,9 @@ pub struct Block {
     round: Round,
     after: Position,
     presence: Vec<(PeerId, bool)>,
-    /// How many earlier rounds clocks jumped over, and whether they jumped over this one.
+    /// How many earlier rounds ended no period of world time, and what this one takes of its own.
     #[doc(hidden)]
-    pub skips: (u64, bool),
+    pub skips: (u64, Extent),
     #[doc(hidden)]
     pub chain: Hash,
     #[doc(hidden)]
@@ -51,7 +52,7 @@ struct Stored(
     Round,
     Position,
     Vec<(PeerId, bool)>,
-    (u64, bool),
+    (u64, Extent),
     Hash,
     Arc<ParcelSet>,
     Vec<bool>,
@@ -100,7 +101,7 @@ impl Block {
         let (events, keys): (Vec<_>, Vec<_>) =
             unpacked.into_iter().zip(1 + presence.len() as u64..).map(number).unzip();
         let (counted, events, keys) = (counted.into(), events.into(), keys.into());
-        let (skips, chain) = ((0, false), Hash::default());
+        let (skips, chain) = Default::default();
         Self { round, after, presence, skips, chain, set, counted, proof: None, events, keys }
     }
 
@@ -119,7 +120,7 @@ impl Block {
     /// trusted, only a later round may say so.
     pub fn has_restarted_votes(&self) -> bool {
         let signers = self.proof.iter().flat_map(|it| it.signers.unpack(MAX_SEATS));
-        signers.flatten().any(|it| it.memory != Memory::Sure)
+        signers.flatten().any(|it| it.memory > Memory::Sure)
     }
 
     /// The round that it seals.
@@ -127,10 +128,15 @@ impl Block {
         self.round
     }
 
-    /// World time at its start and at its end, in rounds. A round that clocks jumped over takes none.
+    /// World time at its start and at its end, in whole periods. A round that ends early, or that clocks jumped over, ends none.
     pub fn time(&self) -> Range<u64> {
         let start = self.round.0.saturating_sub(self.skips.0);
-        start..start.saturating_add(u64::from(!self.skips.1))
+        start..start.saturating_add(self.skips.1.ends_period().into())
+    }
+
+    /// The same in 256ths of a period.
+    pub fn moments(&self) -> Range<u64> {
+        self.skips.1.after(self.time().start)
     }
 
     /// The last position before it.

@@ -50,16 +50,17 @@ impl Census {
         (self.members, self.departed, self.evicted) = (members as u32, 0, [0; PERIODS]);
     }
 
-    /// Counts the term that `round` ends, whose `evicted` leave so many `members`. Returns whether the
+    /// Counts a term whose `evicted` leave so many `members`, and in which a `window` of periods may have ended.
+    /// Returns whether the
     /// roster can hold more liars for its size than before for any reason but polite departures.
-    pub fn end_term(&mut self, round: Round, members: usize, evicted: usize) -> bool {
+    pub fn end_term(&mut self, window: Option<Round>, members: usize, evicted: usize) -> bool {
         let (before, after) = (self.members, (members + evicted) as u32);
         let mut newcomers = after.saturating_sub(before);
         for vacancies in [&mut self.departed].into_iter().chain(&mut self.evicted) {
             let filled = newcomers.min(*vacancies);
             (*vacancies, newcomers) = (*vacancies - filled, newcomers - filled);
         }
-        if (round.0 / WINDOW).is_multiple_of(self.period_terms) {
+        if window.is_some_and(|end| (end.0 / WINDOW).is_multiple_of(self.period_terms)) {
             self.evicted.rotate_right(1);
             self.evicted[0] = 0;
         }

@@ -93,6 +93,26 @@ pub enum Change {
     SignHeads,
     /// I have a seat, and my wall clock reads this.
     Today(Date),
+    /// I can afford this many [early ends](crate::tempo) in a period.
+    Tempo(u8),
+    /// This parcel's round may end then. It counts only as a parcel's first item.
+    End(End),
+}
+
+/// A time on the logical clock: the low bits of a period, and 256ths of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End(u8, u8);
+
+impl End {
+    /// So many 256ths after the start of a period.
+    pub fn at(period: Round, fraction: u16) -> Self {
+        Self((period.0 as u8).wrapping_add((fraction >> 8) as u8), fraction as u8)
+    }
+
+    /// How many 256ths it is after the start of a period that is near it.
+    pub fn since_start_of(self, period: Round) -> i32 {
+        i32::from(self.0.wrapping_sub(period.0 as u8).cast_signed()) << 8 | i32::from(self.1)
+    }
 }
 
 impl Change {
@@ -104,6 +124,7 @@ impl Change {
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
             Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
+            Tempo(_) | End(_) => LedgerVersion::V3,
         }
     }
 }

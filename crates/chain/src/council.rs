@@ -9,12 +9,12 @@ use crate::change::Slot;
 use crate::hub_lot::HubLot;
 use crate::params::{self, MAX_SEATS};
 use crate::roster::{Member, Roster};
-use crate::signed_last::SignedLast;
+use crate::signed_last::KeySums;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
-use crate::vote::{Memory, Thresholds};
+use crate::types::{Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::vote::{Memory, Step, Thresholds, Turnout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Council {
@@ -46,13 +46,14 @@ pub fn rank(seed: &Hash, member: PeerId) -> u128 {
 impl Council {
     /// A council of these members, who must all have vote keys.
     pub fn new(roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize, rollbacks: u8) -> Self {
-        Self::ordered(roster, (seed, &HubLot::default()), slots, liars, rollbacks)
+        let lot = (seed, &HubLot::default(), LedgerVersion::NEWEST);
+        Self::ordered(roster, lot, slots, liars, rollbacks)
     }
 
     /// The same, with a lot of its own for the hubs.
     pub(crate) fn ordered(
         roster: &Roster,
-        (seed, hub_lot): (Hash, &HubLot),
+        (seed, hub_lot, version): (Hash, &HubLot, LedgerVersion),
         mut slots: Vec<Slot>,
         liars: usize,
         rollbacks: u8,
@@ -80,13 +81,13 @@ impl Council {
         let mut council =
             Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
-        council.feeders = council.choose_feeders(roster);
+        council.feeders = council.choose_feeders(roster, params::feeders(version, crew_size));
         council
     }
 
     /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
     /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
-    fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
+    fn choose_feeders(&self, roster: &Roster, count: usize) -> Vec<PeerId> {
         let is_strong = |&seat: &u16| {
             roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
         };
@@ -100,7 +101,7 @@ impl Council {
             fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
         );
         lots.sort_unstable();
-        let mut feeders = Vec::from_iter(lots.into_iter().take(params::FEEDERS).map(|(_, id)| id));
+        let mut feeders = Vec::from_iter(lots.into_iter().take(count).map(|(_, id)| id));
         feeders.sort_unstable();
         feeders
     }
@@ -116,7 +117,8 @@ impl Council {
         let has_hubs = self.hubs.len() == self.len()
             && (1..=self.len()).contains(&self.crew_size)
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
-        let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
+        let most_feeders = params::feeders(LedgerVersion::NEWEST, self.crew_size.min(MAX_SEATS));
+        let has_feeders = self.feeders.len() <= most_feeders && self.feeders.is_sorted();
         if !is_sorted
             || !has_hubs
             || !has_feeders
@@ -169,7 +171,7 @@ impl Council {
         self.hubs.chunks_exact(self.crew_size)
     }
 
-    pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
+    pub fn feeders(&self) -> impl ExactSizeIterator<Item = PeerId> {
         self.feeders.iter().copied()
     }
 
@@ -208,14 +210,14 @@ impl Council {
         &self.members[usize::from(seat)].1
     }
 
-    /// Whether these signers are a quorum. A seat counts once, with the best memory that it signed.
-    pub fn is_quorum<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> bool {
+    /// Counts some signers. A seat counts once, with the best memory that it signed.
+    pub fn turnout<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> Turnout {
         let mut best = vec![None; self.len()];
         for signer in signers {
             let known = &mut best[usize::from(signer.seat)];
             *known = Some(known.map_or(signer.memory, |it: Memory| it.min(signer.memory)));
         }
-        self.thresholds().is_quorum(best.into_iter().flatten())
+        best.into_iter().flatten().collect()
     }
 
     /// Whether a proof has doubtful or blank votes, which may be of seats that sealed its round before.
@@ -231,6 +233,18 @@ pub struct Term {
     /// The history when the council was fixed, a whole term before this one begins.
     pub anchor: Anchor,
     pub council: Arc<Council>,
+    /// The version of the ledger in its rounds. A ledger works this out, and does not store it.
+    #[serde(skip)]
+    pub version: LedgerVersion,
+}
+
+impl Term {
+    /// Whether a fast proof can seal its rounds.
+    pub fn has_fast_proofs(&self) -> bool {
+        self.version >= LedgerVersion::V3
+            && self.council.is_large()
+            && self.council.thresholds().fast_quorum() <= self.council.len()
+    }
 }
 
 /// What a sum shows about a round.
@@ -250,13 +264,14 @@ pub struct Notary {
     pub scheme: Scheme,
     /// An estimate, from the measurements in [`params`].
     pub spent_us: u64,
-    signed_last: SignedLast,
+    /// For certificates, and for fast proofs, which have many more signers.
+    key_sums: [KeySums; 2],
     own_votes: Option<Box<OwnVotes>>,
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default(), own_votes: None }
+        Self { world, scheme, spent_us: 0, key_sums: Default::default(), own_votes: None }
     }
 
     /// One seat's vote.
@@ -288,30 +303,36 @@ impl Notary {
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
-        let is_most = |group: &&[Signer]| 2 * group.len() > council.len().max(signers.len());
-        let most = signers.chunk_by(Signer::is_like).find(is_most);
-        let keys = most.unwrap_or_default().iter().map(|it| (it.seat, council.key(it.seat)));
-        let summed = self.signed_last.sum(self.scheme, &Vec::from_iter(keys));
+        let known = &mut self.key_sums[usize::from(sum.statement.step == Step::Fast)];
+        let (summed, additions) =
+            known.sum(self.scheme, signers, (council.len(), |seat| council.key(seat)));
         let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
-            keys: match &summed {
-                Some((key, _)) if is_most(&group) => vec![key],
-                _ => group.iter().map(|signer| council.key(signer.seat)).collect(),
+            keys: match summed.iter().find(|it| it.0.is_like(&group[0])) {
+                Some((_, key)) => vec![key],
+                None => group.iter().map(|signer| council.key(signer.seat)).collect(),
             },
             times: group[0].times,
         }));
-        let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
-        self.spent_us += params::check_us(additions.sum());
+        let additions = groups.iter().map(|it| it.keys.len()).chain([additions]);
+        let messages = signers.chunk_by(|a, b| a.memory == b.memory).count();
+        let is_fast = signers.first().is_some_and(|it| it.memory < Memory::Sure);
+        self.spent_us += params::check_us(additions.sum())
+            + params::FURTHER_MESSAGE_US * (messages as u64).saturating_sub(1) * u64::from(is_fast);
         self.scheme.verify_with(&sum.signature, &groups, self.own_votes.as_deref())
     }
 
     /// Whether a sum is a certificate of a term's council.
     pub fn judge(&mut self, term: &Term, sum: &Sum) -> Verdict {
         let council = &term.council;
-        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
-            council.is_quorum(signers.iter()) && self.verify(council, sum, &signers)
-        });
         let (statement, anchor) = (sum.statement, sum.statement.anchor);
+        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
+            (statement.step != Step::Fast || term.has_fast_proofs())
+                && statement
+                    .step
+                    .is_certified(council.thresholds(), council.turnout(signers.iter()))
+                && self.verify(council, sum, &signers)
+        });
         let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;
         match (counts, anchor == term.anchor) {
             (true, true) => Verdict::Certificate,

@@ -20,7 +20,7 @@ use crate::council::{Council, rank};
 use crate::hub_lot::HubLot;
 use crate::params::{self, WINDOW};
 use crate::roster::Roster;
-use crate::types::{CouncilSettings, Hash, Malformed, Round, World};
+use crate::types::{CouncilSettings, Hash, LedgerVersion, Malformed, Round, World};
 
 /// A council is known this long before it is handed its first term, to find its collectors. A guess.
 pub const WARM_UP_ROUNDS: u64 = 2 * WINDOW;
@@ -43,6 +43,9 @@ pub struct Succession {
     /// The settings have changed since the last new seed.
     #[serde(skip)]
     pub(crate) is_amended: bool,
+    /// The version whose rules give out the roles. The ledger sets it before each draw.
+    #[serde(skip)]
+    pub(crate) version: LedgerVersion,
 }
 
 impl Succession {
@@ -56,6 +59,7 @@ impl Succession {
             successors: None,
             hub_lot: HubLot::default(),
             is_amended: false,
+            version: LedgerVersion::NEWEST,
         }
     }
 
@@ -71,11 +75,11 @@ impl Succession {
         }
     }
 
-    /// Takes the census of the term that `round` ends, in which so many members were `evicted`.
-    pub fn count(&mut self, roster: &Roster, round: Round, evicted: usize) {
+    /// Takes the census of a term in which so many members were `evicted`, and which may have ended a window of periods.
+    pub fn count(&mut self, roster: &Roster, periods: Option<Round>, evicted: usize) {
         // The census sets joins against leaves, but newcomers are no candidates until they are ready.
         let has_newcomers = roster.voters().any(|(_, it)| !it.is_candidate());
-        if self.census.end_term(round, roster.voters().count(), evicted) || has_newcomers {
+        if self.census.end_term(periods, roster.voters().count(), evicted) || has_newcomers {
             self.ceiling = None;
         }
     }
@@ -131,7 +135,13 @@ impl Succession {
 
     fn seat(&self, roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize) -> Arc<Council> {
         let rollbacks = self.settings.rollbacks_borne();
-        Arc::new(Council::ordered(roster, (seed, &self.hub_lot), slots, liars, rollbacks))
+        Arc::new(Council::ordered(
+            roster,
+            (seed, &self.hub_lot, self.version),
+            slots,
+            liars,
+            rollbacks,
+        ))
     }
 
     /// The council of the term after `last`'s. Call this when `round` ends a term, with its `chain`.

@@ -16,6 +16,7 @@ mod handovers;
 mod sequel;
 #[cfg(test)]
 mod tests;
+mod time;
 mod topics;
 
 use std::collections::VecDeque;
@@ -36,7 +37,7 @@ use crate::draw::Succession;
 use crate::gate::Gate;
 use crate::keys::RecentKeys;
 use crate::numbering::Numbering;
-use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
+use crate::params::{FEEDER_FOLLOWERS, LEAST_FEEDERS, QUIET_BATCH, WINDOW};
 use crate::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelSet, Scope};
 use crate::receipts::ReceiptChecksums;
 use crate::recovery::{Countersigned, Enacted, OWNER};
@@ -45,6 +46,7 @@ use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
+use crate::tempo::{Tempo, Wishes};
 use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
@@ -89,10 +91,13 @@ pub struct Ledger {
     /// The last round applied.
     pub head: Round,
     pub position: Position,
-    /// World time at the end of the head, in rounds.
+    /// World time at the end of the head, in whole periods.
     pub time: u64,
     /// Clocks jump to this round, and the rounds before it that are yet to be applied take no world time.
     pub hurry_to: Round,
+    /// From version 3.
+    pub tempo: Tempo,
+    pub wishes: Wishes,
     /// The last round that had parcels, and room for more.
     pub heard: Round,
     /// The bytes of all parcels ever sealed, but for those that hold only a trustee's signature.
@@ -139,6 +144,8 @@ impl Ledger {
         self.gate.follow(self.version());
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
             && self.time.max(self.hurry_to.0).max(self.heard.0) < 1 << 40
+            && self.tempo.early <= self.head.0
+            && self.tempo.last_early <= self.head
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()
@@ -151,7 +158,14 @@ impl Ledger {
         for term in &mut self.terms {
             Arc::make_mut(&mut term.council).index(&self.roster)?;
         }
+        self.index_versions();
         self.succession.index(&self.roster)
+    }
+
+    fn index_versions(&mut self) {
+        for (term, ahead) in self.terms.iter_mut().zip([1, 1 + WINDOW]) {
+            term.version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+        }
     }
 
     fn last_recovery(&self) -> Option<&Countersigned> {
@@ -252,10 +266,16 @@ impl Ledger {
         self.councils().any(|council| council.is_feeder(member))
     }
 
+    /// Whether a member sits on such a council.
+    pub fn has_seat(&self, member: PeerId) -> bool {
+        self.councils().any(|council| council.seat_of(member).is_some())
+    }
+
     /// Whether a member may be a feeder's child. Its lot decides, so liars cannot take all those places, and
     /// a new council leaves the rest of the trees as they are.
     pub fn may_follow_feeders(&self, member: PeerId) -> bool {
-        let places = (FEEDER_FOLLOWERS * FEEDERS) as u64;
+        let feeders = self.terms[1].council.feeders().len().max(LEAST_FEEDERS);
+        let places = (FEEDER_FOLLOWERS * feeders) as u64;
         // In so small a world all the strong lines may be hubs and feeders.
         let has_room_for_all = self.roster.listed() as u64 <= places / 2;
         self.roster.find(member).is_some_and(|(_, it)| {
@@ -308,7 +328,7 @@ impl Ledger {
 
     /// Every member's usage.
     pub fn usages(&self) -> impl Iterator<Item = (Slot, u64)> {
-        (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.head)))
+        (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.period())))
     }
 
     /// A parcel of the next round, with its author. Its signature is not checked.
@@ -364,16 +384,15 @@ impl Ledger {
         if self.version() == LedgerVersion::NEXT {
             self.numbering = Numbering::EventsAndPresence;
         }
-        if round >= self.hurry_to {
+        let (mut tempo, lasts) = self.tempo_after(&set);
+        if round >= self.hurry_to && tempo.last_early < round {
             self.gate.pass_round();
         }
         if let Some(recovery) = self.recovery_in(&set) {
             self.recover(recovery, scheme);
         }
         self.chain = chained(&self.base, &set);
-        // Nobody can publish in the rounds that a recovery declares empty, so they take no time.
-        let is_timeless = round < self.hurry_to || self.is_recovering();
-        let skips = (round.0.saturating_sub(self.time), is_timeless);
+        let skips = (round.0.saturating_sub(self.time), self.time_taken(&mut tempo, lasts));
         let presence =
             if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
         let mut work = Work::default();
@@ -383,12 +402,12 @@ impl Ledger {
         counted.extend(self.judge(&carried, known));
         let mut verdicts = counted[set.parcels().len()..].iter();
         carried.retain(|_| verdicts.next() == Some(&true));
-        self.shares.settle(round, &set, self.limits.capacity_per_round);
+        self.shares.settle(round, &set, lasts.share_of(self.limits.capacity_per_round));
         let mut block =
             Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
         (block.skips, block.chain) = (skips, self.chain);
         self.index_topics(&block);
-        (self.head, self.time) = (round, block.time().end);
+        (self.head, self.time, self.tempo) = (round, block.time().end, tempo);
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
         self.remember_keys(&block, &carried);
         self.position = block.through();
@@ -397,7 +416,7 @@ impl Ledger {
         }
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.bytes -= work.trustees_bytes;
-        self.snapshots.count(&self.terms[0].council, round, self.position, self.version());
+        self.snapshots.count(&self.terms[0].council, self.period(), self.position, self.version());
 
         if is_milestone(round) && self.gate.heeds_the_owner() {
             self.count_clocks();
@@ -412,6 +431,7 @@ impl Ledger {
         if round.0.is_multiple_of(WINDOW) {
             self.end_term();
         }
+        self.review_tempo();
         if is_milestone(round) {
             self.pass_milestone();
         }
@@ -453,18 +473,20 @@ impl Ledger {
 
     /// Evicts the silent, and fixes the council of the term after next.
     fn end_term(&mut self) {
+        self.succession.version = self.version();
         if self.version() >= LedgerVersion::V1 {
             self.succession.hub_lot.begin(self.terms[1].council.seed);
         }
         // Nobody could answer an accusation in the rounds that a recovery declared empty.
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
-        // Nor in those that clocks jumped over.
-        let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
+        // Nor in those that clocks jumped over, or that ended early.
+        let hurried = self.hurry_to.max(self.tempo.last_early);
+        let could_answer = could_answer && hurried + WINDOW <= self.head;
         let roster = Arc::make_mut(&mut self.roster);
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
-        self.succession.count(roster, self.head, evicted);
+        self.succession.count(roster, self.tempo.end_term(self.head), evicted);
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         let is_new = !council.checks_like(&self.terms[1].council);
         // The anchors of a recovery's own terms differ too, even if the same seats sit on.
@@ -475,10 +497,15 @@ impl Ledger {
         small_councils.on_council((self.head, &self.chain), (&council, is_new), &self.roster);
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
-        self.terms[1] = Term { anchor, council };
+        self.terms[1] = Term { anchor, council, version: self.version() };
         self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
-        self.versions.end_term(self.head, &self.roster, councils);
+        self.versions.end_term(
+            (self.head, self.tempo.period_of(self.head)),
+            &self.roster,
+            councils,
+        );
+        self.index_versions();
     }
 
     /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
@@ -501,10 +528,10 @@ impl Ledger {
         {
             return false;
         }
-        let limit = self.limits.usage();
+        let (limit, period) = (self.limits.usage(), self.tempo.period_of(round));
         let account = self.account_mut(slot);
-        account.usage.add(round, parcel.bytes.len());
-        if parcel.header.sequence != account.sequence || account.usage.at(round) > limit {
+        account.usage.add(period, parcel.bytes.len());
+        if parcel.header.sequence != account.sequence || account.usage.at(period) > limit {
             return false;
         }
         account.sequence = account.sequence.wrapping_add(1);
@@ -513,6 +540,8 @@ impl Ledger {
                 // A peer that has yet to be updated cannot read it.
                 Item::Change(change) if change.since() > self.version() => {}
                 Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
+                Item::Change(Change::Tempo(tempo)) => self.wishes.note(slot, tempo),
+                Item::Change(Change::End(_)) => {}
                 Item::Change(Change::SignHeads) => {
                     self.topics.signed_until = round + SIGNING_ROUNDS
                 }
@@ -526,7 +555,7 @@ impl Ledger {
                     if work.allows(slot, &change)
                         && self.change(round, slot, &change, scheme).is_err()
                     {
-                        self.account_mut(slot).usage.add(round, FALSE_KEY_BYTES);
+                        self.account_mut(slot).usage.add(period, FALSE_KEY_BYTES);
                         return false;
                     }
                 }
@@ -588,6 +617,7 @@ impl Ledger {
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
             *self.account_mut(new) = Account::default();
             self.shares.forget(new);
+            self.wishes.note(new, 0);
             self.versions.note(new, LedgerVersion::V0);
         }
         if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {

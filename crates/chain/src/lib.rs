@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`verifier`], [`proof`] | The check of a round from anyone, and what *sealed* means |
 //! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
+//! | [`tempo`] | When a round ends before its period does |
 //! | [`version`] | Which release's rules a round follows, and when a world moves on to the next |
 //! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
 //! | [`descent`], [`handover`], [`trusteeship`], [`archive`] | The proof of the way from an old ticket to the present checkpoints |
@@ -57,6 +58,7 @@ mod signed_last;
 pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
+pub mod tempo;
 pub mod topics;
 pub mod trusteeship;
 pub mod types;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::CouncilSettings;
+use crate::types::{CouncilSettings, LedgerVersion};
 
 /// How many rounds can be open at once. About ten usually are.
 pub const WINDOW: u64 = 32;
@@ -151,8 +151,8 @@ const ALL_COLLECT_BEHIND_NAT: [usize; 2] = [6, 16];
 const SEATS_PER_HOME_HUB: usize = 24;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
-/// How many feeders the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
-pub const FEEDERS: usize = 32;
+/// The trees have at least this many feeders. A region with a fourteenth of the peers then has one, nine times in ten.
+pub const LEAST_FEEDERS: usize = 32;
 /// For each feeder, about this many members may be a feeder's child if their lines are strong.
 pub(crate) const FEEDER_FOLLOWERS: usize = 16;
 /// How many of the hubs that admit a parcel pass it to each feeder.
@@ -189,9 +189,20 @@ pub(crate) const ADD_US: u64 = 20;
 /// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
 pub const SIGNATURE_US: u64 = 27;
 
+/// What a newcomer costs each peer: the proof that it has the secret of its vote key takes as long as a sum's check.
+pub const JOIN_US: u64 = 1200;
+
+/// What a second message in a sum adds to its check: a hash to the curve, and a Miller loop.
+pub(crate) const FURTHER_MESSAGE_US: u64 = 400;
+
 /// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5
+}
+
+/// The time that a seat which adds up the votes itself spends on one step of the vote.
+pub fn vote_us(seats: usize) -> u64 {
+    SIGN_US + check_us(seats)
 }
 
 /// How many of a council's seats are hubs. A hub talks to each of the others and to its share of
@@ -216,6 +227,12 @@ pub fn hubs_beside_feeders(hubs: usize, strong: usize, members: usize) -> usize 
     let spared = strong - strong.div_ceil(3);
     let are_enough = spared >= LEAST_HUBS.max(members.div_ceil(MEMBERS_PER_SCARCE_HUB));
     if are_enough { hubs.min(spared) } else { hubs }
+}
+
+/// How many feeders so many hubs serve. Each hub then sends them one and a half times the stream, and the largest
+/// council has a place for every seat within two hops of a feeder.
+pub fn feeders(version: LedgerVersion, hubs: usize) -> usize {
+    if version < LedgerVersion::V3 { LEAST_FEEDERS } else { (hubs * 3 / 4).max(LEAST_FEEDERS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.
@@ -264,6 +281,12 @@ pub fn most_liars(members: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_large_councils_of_version_3_have_more_feeders() {
+        let counts = |version| [100, 400, 2048].map(|seats| feeders(version, hubs(seats)));
+        assert_eq!([LedgerVersion::V2, LedgerVersion::V3].map(counts), [[32; 3], [32, 32, 67]]);
+    }
 
     /// The expected figures are from an independent sum of log-gamma terms.
     #[test]

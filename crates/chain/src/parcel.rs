@@ -95,6 +95,21 @@ impl Header {
         Self::read(&mut Reader(bytes))
     }
 
+    /// How many bytes of items fit behind it.
+    pub fn room(self) -> usize {
+        MAX_PARCEL_BYTES - SIGNATURE_BYTES - self.to_bytes().len()
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES);
+        put_number(&mut bytes, self.round.0);
+        put_number(&mut bytes, self.name.slot.0.into());
+        put_number(&mut bytes, self.name.index.into());
+        bytes.extend_from_slice(&self.sequence.to_le_bytes());
+        bytes.push(self.fraction);
+        bytes
+    }
+
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             round: Round(input.number()?),
@@ -225,12 +240,8 @@ pub struct Parcel {
 impl Parcel {
     /// Signs `items`, which [`Item::write`] wrote and which fit one parcel.
     pub fn sign(world: &Hash, identity: &Identity, header: Header, items: &[u8]) -> Self {
-        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + items.len() + SIGNATURE_BYTES);
-        put_number(&mut bytes, header.round.0);
-        put_number(&mut bytes, header.name.slot.0.into());
-        put_number(&mut bytes, header.name.index.into());
-        bytes.extend_from_slice(&header.sequence.to_le_bytes());
-        bytes.push(header.fraction);
+        let mut bytes = header.to_bytes();
+        bytes.reserve_exact(items.len() + SIGNATURE_BYTES);
         bytes.extend_from_slice(items);
         let signature = identity.sign(&statement(world, &bytes));
         bytes.extend_from_slice(signature.0.as_flattened());

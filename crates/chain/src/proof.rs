@@ -14,7 +14,7 @@ use crate::vote::Step;
 impl Statement {
     /// Whether a certificate of this statement is a proof. No other code decides which votes seal.
     pub fn seals(&self) -> bool {
-        self.step == Step::Precommit
+        matches!(self.step, Step::Precommit | Step::Fast)
     }
 }
 

@@ -66,6 +66,11 @@ impl Shares {
             && !self.suspensions.contains_key(&slot)
     }
 
+    /// The bytes that all publishers have yet to pay for.
+    pub fn owed(&self) -> u64 {
+        self.debts.values().fold(0, |all, debt| all.saturating_add(debt.bytes))
+    }
+
     /// Charges publishers for the parcels that `round` has sealed, and repays `capacity` bytes.
     pub fn settle(&mut self, round: Round, set: &ParcelSet, capacity: u64) {
         self.suspensions.retain(|_, rounds| rounds.end > round);

@@ -7,6 +7,8 @@
 //!
 //! The ledger keeps one report for each sitting seat. A liar can thus replace only its own report, and
 //! the reports of different councils never add up. `docs/snapshots.md` has the whole argument.
+//!
+//! Games need time, however many rounds pass in it. So the rounds here are [periods](crate::tempo).
 
 use std::collections::BTreeMap;
 

@@ -12,6 +12,12 @@ use crate::vote::{Attempt, Certified, Digest, Memory, Step};
 /// Leaves room in a datagram for the statement, the signature and the frame.
 const MAX_SIGNERS_BYTES: usize = MAX_DATAGRAM_BYTES - 128;
 
+/// The memories by their codes in a list of signers. A code's third bit is kept apart, where older proofs have a zero.
+const MEMORY_CODES: [Memory; 6] = {
+    use Memory::*;
+    [Sure, Restarted, Doubtful, Blank, Holding, Backing]
+};
+
 /// Names the history from which a council was drawn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
@@ -105,12 +111,20 @@ impl Statement {
         let fits_batch = before + u64::from(self.span.0) <= QUIET_BATCH && self.attempt == 0;
         (self.digest == ParcelSet::EMPTY || self.step != Step::Timeout)
             && (self.span == Span::ONE || fits_batch)
+            && (self.attempt == 0 || self.step != Step::Fast)
+            && (self.span == Span::ONE || self.step != Step::Release)
+    }
+
+    /// Whether its signers will never back this set in one of its rounds.
+    pub fn dissents_from(&self, round: Round, backed: Digest) -> bool {
+        self.rounds().any(|its| its == round)
+            && self.step.dissents(self.attempt, self.digest_in(round), backed)
     }
 
     /// The bytes that a seat with this memory signs.
     #[doc(hidden)]
     pub fn message(&self, world: &Hash, memory: Memory) -> Vec<u8> {
-        pack(&("vote", world, self, memory))
+        pack(&("vote", world, Self { step: self.step.signed(), ..*self }, memory))
     }
 
     #[doc(hidden)]
@@ -171,7 +185,8 @@ impl Signers {
         for group in added.chunk_by(Signer::is_like) {
             let mean_gap = (usize::from(group[group.len() - 1].seat) + 1) / group.len();
             let low_bits = mean_gap.max(1).ilog2() as u8;
-            out.extend([group[0].memory as u8 | low_bits << 2, group[0].times]);
+            let code = MEMORY_CODES.iter().position(|&it| it == group[0].memory)? as u8;
+            out.extend([code & 3 | low_bits << 2 | code >> 2 << 7, group[0].times]);
             put_number(&mut out, group.len() as u64);
             let (mut bits, mut next) = (Vec::new(), 0);
             for signer in group {
@@ -190,8 +205,9 @@ impl Signers {
         let (mut input, mut signers) = (Reader(&self.0), Vec::<Signer>::new());
         let mut listed = [[false; MAX_SEATS]; Memory::ALL.len()];
         while let Ok([kind, times]) = input.array() {
-            let memory = Memory::ALL[usize::from(kind & 3)];
-            let (low_bits, count) = (u32::from(kind >> 2), input.number::<usize>()?);
+            let memory =
+                *MEMORY_CODES.get(usize::from(kind & 3 | kind >> 7 << 2)).ok_or(Malformed)?;
+            let (low_bits, count) = (u32::from(kind >> 2 & 31), input.number::<usize>()?);
             let rises =
                 signers.last().is_none_or(|last| (last.memory, last.times) < (memory, times));
             if !rises || times == 0 || count == 0 || low_bits > MAX_SEATS.ilog2() {
@@ -241,6 +257,8 @@ mod tests {
             let mut signers =
                 Vec::from_iter(rng.choose_multiple(0..2048, count).into_iter().map(sure));
             signers.iter_mut().step_by(7).for_each(|signer| signer.memory = Memory::Restarted);
+            signers.iter_mut().step_by(3).for_each(|signer| signer.memory = Memory::Holding);
+            signers.iter_mut().step_by(5).for_each(|signer| signer.memory = Memory::Backing);
             let again = signers[0];
             let packed = Signers::pack(signers.iter().copied().chain([again])).unwrap();
             signers[0].times = 2;

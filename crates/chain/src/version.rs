@@ -29,7 +29,7 @@ pub struct Versions {
     next_from: Option<Round>,
     /// The members that know the next version.
     updated: Arc<BTreeSet<Slot>>,
-    /// Since when only followers have been waited for.
+    /// Since which period only followers have been waited for.
     waits_since: Option<Round>,
 }
 
@@ -75,17 +75,17 @@ impl Versions {
     /// Fixes the next version if the world can go on without the rest. `round` has just fixed these `councils`.
     pub(crate) fn end_term<'a>(
         &mut self,
-        round: Round,
+        (round, period): (Round, Round),
         roster: &Roster,
         mut councils: impl Iterator<Item = &'a Arc<Council>>,
     ) {
         let has_voters = !self.updated.is_empty()
             && self.has_most(roster.candidates().map(|(slot, _)| slot))
             && councils.all(|it| self.has_most(it.slots().iter().copied()));
-        self.waits_since = self.waits_since.or(Some(round)).filter(|_| has_voters);
+        self.waits_since = self.waits_since.or(Some(period)).filter(|_| has_voters);
         let staying = roster.members().filter(|(_, it)| it.until.is_none()).map(|(slot, _)| slot);
         if let Some(since) = self.waits_since
-            && (round.since(since) >= FOLLOWERS_GRACE_ROUNDS || self.has_most(staying))
+            && (period.since(since) >= FOLLOWERS_GRACE_ROUNDS || self.has_most(staying))
         {
             self.next_from.get_or_insert(round + WINDOW + 1);
         }

@@ -1,7 +1,7 @@
 //! The rules by which a council agrees on one round: when a seat may vote, and what a quorum is.
 //!
-//! Everything that safety rests on is in this file. It has no time, no network and no signatures,
-//! so a model checker can run it as it ships.
+//! Everything that safety rests on is in this file and in `vote/quorums.rs`. They have no time, no network and no signatures,
+//! so a model checker can run them as they ship.
 //!
 //! The protocol is Tendermint's (Buchman, Kwon and Milosevic, arXiv:1807.04938). A round is decided
 //! in *attempts* of two steps. A quorum's votes for one thing are a *certificate*.
@@ -16,13 +16,31 @@
 //! Attempts end as in HotStuff-2 (Malkhi and Nayak, ePrint 2023/397): a seat that has waited long
 //! enough signs a *timeout*, and a certificate of timeouts opens the next attempt. A seat may also leave
 //! the first attempt without one, which only progress depends on.
+//!
+//! A round can also be sealed by its first prevotes. Those count toward a certificate all the same, so the two ways race.
+//!
+//! 5. A seat may *back* the set that it prevotes in attempt 0. While it is in that attempt it may also
+//!    *hold* that set, once it has it on disk.
+//! 6. The prevotes of nearly all seats are a *fast proof*, if all back the set and a quorum hold it.
+//! 7. A seat that holds a set and has no lock prevotes no other, until it sees a certificate of prevotes for
+//!    another, or a *release*: so many seats' word that they do not back it that it can have no fast proof.
+//!
 //! `docs/proof.md` has the proof, and lists each departure from those papers.
 
+mod quorums;
+
 use serde::{Deserialize, Serialize};
+
+pub use self::quorums::{Memory, Thresholds, Turnout};
 
 /// The BLAKE3 hash of a set of parcels. This is what seats vote on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// The hash of no set.
+    pub const NONE: Self = Self([0xff; 32]);
+}
 
 /// Counts the tries at one round, from zero. The papers say "round" or "view".
 pub type Attempt = u32;
@@ -36,78 +54,30 @@ pub enum Step {
     Precommit,
     /// This attempt has taken too long. It binds the seat to nothing.
     Timeout,
+    /// I back no set but this one, and never will.
+    Release,
+    /// Nobody signs this. It marks a sum of prevotes as a fast proof.
+    Fast,
 }
 
-/// How well a seat remembers what it has voted in a round. Each vote signs this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Memory {
-    /// No earlier run of the seat can have voted in the round.
-    Sure,
-    /// An earlier run may have, and the log says how. That has been checked, or else the council bears
-    /// the risk that it is an old copy.
-    Restarted,
-    /// An earlier run may have. The log says how unless it is an old copy, which nothing rules out.
-    Doubtful,
-    /// An earlier run may have, and the log is known not to say how.
-    Blank,
-}
-
-impl Memory {
-    /// From the best to the worst.
-    pub const ALL: [Self; 4] = [Self::Sure, Self::Restarted, Self::Doubtful, Self::Blank];
-}
-
-/// The numbers from which a council's quorums follow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Thresholds {
-    /// How many seats there are: n.
-    pub seats: usize,
-    /// How many of them may be Byzantine: f.
-    pub liars: usize,
-    /// How many may have restarted from an old copy of their logs without knowing it: r.
-    pub rollbacks: usize,
-}
-
-impl Thresholds {
-    /// The fewest seats such that any two sets of them share an honest one: q.
-    pub fn quorum(self) -> usize {
-        (self.seats + self.liars) / 2 + 1
+impl Step {
+    /// The step that the signers of a sum with this one have signed.
+    pub fn signed(self) -> Self {
+        if self == Self::Fast { Self::Prevote } else { self }
     }
 
-    /// The fewest seats that share an honest one with every quorum.
-    fn blocking(self) -> usize {
-        (self.seats + self.liars + 1).saturating_sub(self.quorum())
-    }
-
-    /// The quorum when restarted seats are among it. It shares with every other quorum an honest
-    /// seat that was not rolled back, or else it is the whole council.
-    pub fn grown_quorum(self) -> usize {
-        (self.blocking() + self.rollbacks).clamp(self.quorum().min(self.seats), self.seats)
-    }
-
-    /// The quorum when it needs doubtful seats. Each seat that it does without is one old disk fewer that
-    /// the council bears, so up to nine seats it is all of them. A larger council seldom has them all, and
-    /// does without one in three of those beyond seven, or without its liars if they are more.
-    /// `journal/470` has what stricter rules cost.
-    pub fn wary_quorum(self) -> usize {
-        let spared = if self.seats < 10 { 0 } else { ((self.seats - 7) / 3).max(self.liars) };
-        self.seats.saturating_sub(spared).max(self.grown_quorum())
-    }
-
-    /// Whether votes of these memories, one from each of some seats, are a certificate.
-    pub fn is_quorum(self, votes: impl Iterator<Item = Memory>) -> bool {
-        let (mut sure, mut undoubted, mut logged, mut all) = (0, 0, 0, 0);
-        for memory in votes {
-            sure += usize::from(memory == Memory::Sure);
-            undoubted += usize::from(memory <= Memory::Restarted);
-            logged += usize::from(memory != Memory::Blank);
-            all += 1;
+    /// Whether these votes are a certificate of this step.
+    pub fn is_certified(self, council: Thresholds, votes: Turnout) -> bool {
+        match self {
+            Self::Prevote | Self::Precommit | Self::Timeout => council.is_quorum(votes),
+            Self::Fast => council.is_fast(votes),
+            Self::Release => false,
         }
-        // Blank seats stand in for others only when there is nobody left to wait for.
-        sure >= self.quorum()
-            || (undoubted >= self.quorum() && logged >= self.grown_quorum())
-            || logged >= self.wary_quorum()
-            || (all == self.seats && logged >= self.blocking())
+    }
+
+    /// Whether a vote of this step for `digest` shows that its seat will never back `backed`.
+    pub fn dissents(self, attempt: Attempt, digest: Digest, backed: Digest) -> bool {
+        digest != backed && (self == Self::Release || (self, attempt) == (Self::Prevote, 0))
     }
 }
 
@@ -120,6 +90,19 @@ pub struct Certified {
     pub digest: Digest,
 }
 
+/// What limits a seat's later votes. Older logs have an `Option<Certified>` here, so the first two keep their places.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+enum Promise {
+    #[default]
+    Free,
+    /// Its latest precommit.
+    Locked(Certified),
+    Backs(Digest),
+    Holds(Digest),
+}
+
 /// What one seat has promised about one round. It must be on disk before [`Voter::votes`] are sent.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -128,8 +111,7 @@ pub struct Voter {
     attempt: Attempt,
     /// Its prevote in `attempt`.
     prevote: Option<Digest>,
-    /// Its latest precommit.
-    lock: Option<Certified>,
+    promise: Promise,
 }
 
 impl Voter {
@@ -138,9 +120,26 @@ impl Voter {
         self.attempt
     }
 
+    fn lock(&self) -> Option<Certified> {
+        if let Promise::Locked(lock) = self.promise { Some(lock) } else { None }
+    }
+
+    /// The set that it backs, unless it is locked or has been released.
+    pub fn backed(&self) -> Option<Digest> {
+        match self.promise {
+            Promise::Backs(digest) | Promise::Holds(digest) => Some(digest),
+            Promise::Free | Promise::Locked(_) => None,
+        }
+    }
+
+    /// That set, if it also holds it.
+    pub fn held(&self) -> Option<Digest> {
+        if let Promise::Holds(digest) = self.promise { Some(digest) } else { None }
+    }
+
     /// Whether it has precommitted in this attempt.
     pub fn has_precommitted(&self) -> bool {
-        self.lock.is_some_and(|lock| lock.attempt == self.attempt)
+        self.lock().is_some_and(|lock| lock.attempt == self.attempt)
     }
 
     /// Whether it has yet to vote in this attempt.
@@ -148,35 +147,62 @@ impl Voter {
         self.prevote.is_none() && !self.has_precommitted()
     }
 
-    /// Rule 3: whether its lock lets it prevote a set, which was `certified` in that attempt if any.
+    /// Rules 3 and 7: whether it is free to prevote a set, which was `certified` in that attempt if any.
     pub fn accepts(&self, digest: Digest, certified: Option<Attempt>) -> bool {
-        self.lock.is_none_or(|lock| {
-            let is_later = |attempt| lock.attempt < attempt && attempt < self.attempt;
-            lock.digest == digest || certified.is_some_and(is_later)
-        })
+        match self.promise {
+            Promise::Free | Promise::Backs(_) => true,
+            Promise::Holds(held) => held == digest,
+            Promise::Locked(lock) => {
+                let is_later = |attempt| lock.attempt < attempt && attempt < self.attempt;
+                lock.digest == digest || certified.is_some_and(is_later)
+            }
+        }
     }
 
-    /// Rule 1: prevotes a set, unless it has voted in this attempt or its lock forbids that.
+    /// Rule 1: prevotes a set, unless it has voted in this attempt or is not free to.
     pub fn prevote(&mut self, digest: Digest, certified: Option<Attempt>) {
         if self.is_undecided() && self.accepts(digest, certified) {
             self.prevote = Some(digest);
         }
     }
 
-    /// Rule 2: takes a certificate of prevotes.
-    pub fn on_prevotes(&mut self, certified: Certified) {
-        self.enter(certified.attempt);
-        if certified.attempt == self.attempt && !self.has_precommitted() {
-            self.lock = Some(certified);
+    /// Rule 5: prevotes a set and backs it, if that is its first step in the round.
+    pub fn back(&mut self, digest: Digest) {
+        if *self == Self::default() {
+            (self.prevote, self.promise) = (Some(digest), Promise::Backs(digest));
         }
     }
 
-    /// Whether it has cast such a vote, or has gone too far since to tell. Timeouts leave no trace.
+    /// Rule 5: holds a set if it backs that, and is still in attempt 0.
+    pub fn hold(&mut self, digest: Digest) {
+        if self.attempt == 0 && self.promise == Promise::Backs(digest) {
+            self.promise = Promise::Holds(digest);
+        }
+    }
+
+    /// Rule 7: takes a release of a set.
+    pub fn on_release(&mut self, digest: Digest) {
+        if self.backed() == Some(digest) {
+            self.promise = Promise::Free;
+        }
+    }
+
+    /// Rules 2 and 7: takes a certificate of prevotes.
+    pub fn on_prevotes(&mut self, certified: Certified) {
+        self.enter(certified.attempt);
+        if certified.attempt == self.attempt && !self.has_precommitted() {
+            self.promise = Promise::Locked(certified);
+        } else if self.backed().is_some_and(|backed| backed != certified.digest) {
+            self.promise = Promise::Free;
+        }
+    }
+
+    /// Whether it has cast such a vote, or has gone too far since to tell. Timeouts and releases leave no trace.
     pub fn may_have_cast(&self, attempt: Attempt, step: Step) -> bool {
         match step {
-            Step::Prevote => (self.attempt, self.prevote.is_some()) >= (attempt, true),
-            Step::Precommit => self.lock.is_some_and(|lock| lock.attempt >= attempt),
-            Step::Timeout => true,
+            Step::Prevote | Step::Fast => (self.attempt, self.prevote.is_some()) >= (attempt, true),
+            Step::Precommit => self.lock().is_some_and(|lock| lock.attempt >= attempt),
+            Step::Timeout | Step::Release => true,
         }
     }
 
@@ -199,7 +225,42 @@ impl Voter {
     /// The votes that it stands by: its prevote in this attempt, and its latest precommit.
     pub fn votes(&self) -> impl Iterator<Item = (Attempt, Step, Digest)> + use<> {
         let prevote = self.prevote.map(|digest| (self.attempt, Step::Prevote, digest));
-        let precommit = self.lock.map(|lock| (lock.attempt, Step::Precommit, lock.digest));
+        let precommit = self.lock().map(|lock| (lock.attempt, Step::Precommit, lock.digest));
         prevote.into_iter().chain(precommit)
+    }
+
+    /// What a seat of this `memory` signs with one of those votes.
+    pub fn claim(&self, vote: (Attempt, Step, Digest), memory: Memory) -> Memory {
+        let is_for = |digest| memory == Memory::Sure && vote == (0, Step::Prevote, digest);
+        match self.promise {
+            Promise::Holds(digest) if is_for(digest) => Memory::Holding,
+            Promise::Backs(digest) if is_for(digest) => Memory::Backing,
+            _ => memory,
+        }
+    }
+
+    /// The vote with which it releases all sets but its own, once it can back no other. A locked seat needs
+    /// none, since it has a certificate to show.
+    pub fn release(&self) -> Option<(Attempt, Step, Digest)> {
+        let vote = (self.attempt, Step::Release, self.backed().unwrap_or(Digest::NONE));
+        (*self != Self::default() && self.lock().is_none()).then_some(vote)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::codec::pack;
+
+    #[test]
+    fn stored_votes_and_signed_memories_keep_their_bytes() {
+        let (digest, mut voter) = (Digest([7; 32]), Voter::default());
+        voter.prevote(digest, None);
+        assert_eq!(pack(&voter), pack(&(0u32, Some(digest), None::<Certified>)));
+        let lock = Certified { attempt: 2, digest };
+        voter.on_prevotes(lock);
+        assert_eq!(pack(&voter), pack(&(2u32, None::<Digest>, Some(lock))));
+        assert_eq!(Memory::ALL.map(|it| pack(&it)[0]), [4, 5, 0, 1, 2, 3]);
+        assert!(Memory::ALL.is_sorted());
     }
 }

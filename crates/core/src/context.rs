@@ -9,6 +9,7 @@ use crate::net::Net;
 use crate::net::rate_limit::RateLimits;
 use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
+use crate::stages::Stopwatch;
 use crate::store::record::Record;
 use crate::timeouts;
 use crate::types::{Identity, LedgerVersion, PeerId, Round, Ticket, Time, World};
@@ -24,6 +25,9 @@ pub(crate) struct Context {
     pub newest: LedgerVersion,
     /// It claims to know none after this one.
     pub claimed: Option<LedgerVersion>,
+    /// Whether it asks for rounds to [end early](crate::chain::tempo).
+    pub ends_early: bool,
+    pub serves_clients: bool,
     pub identity: Identity,
     /// The vote secret of a peer that its world does not name as a voter.
     pub spare_vote_secret: Option<crate::types::VoteSecret>,
@@ -38,6 +42,7 @@ pub(crate) struct Context {
     pub notary: Notary,
     pub ticks: Ticks,
     pub progress: Progress,
+    pub stopwatch: Stopwatch,
     tickets: u64,
 }
 
@@ -58,11 +63,14 @@ impl Context {
             rate_limits: RateLimits::new(),
             log: Log::default(),
             notary: Notary::new(world.id(), shared.scheme),
-            ticks: Ticks { next: now, last: now, next_upkeep: now, busy_until: now },
+            ticks: Ticks { alarm: now, next: now, last: now, next_upkeep: now, busy_until: now },
             progress: Progress { started: now, last: now, advanced: None },
+            stopwatch: Stopwatch::default(),
             tickets: 0,
             newest: LedgerVersion::NEWEST,
             claimed: None,
+            ends_early: false,
+            serves_clients: false,
             world,
             identity,
             spare_vote_secret: None,
@@ -87,9 +95,11 @@ impl Context {
     /// Begins a tick at this `head`, with rounds `unsealed`, and notes how late it is.
     pub fn begin_tick(&mut self, head: Round, unsealed: u64) {
         let (late, apart) = self.ticks.begin(&self.net);
+        if self.net.now >= self.ticks.alarm {
+            self.net.budget.note_alarm(self.net.now.since(self.ticks.alarm), apart);
+        }
         let is_very_late = late > self.net.duration(timeouts::VERY_LATE_TICK);
-        self.net.cpu_lag.note(late, apart, unsealed);
-        self.net.cpu_lag.note_spell(is_very_late, apart, head);
+        self.net.budget.note_tick((late, apart), is_very_late, (head, unsealed));
     }
 
     /// Brings the upkeep forward.
@@ -110,6 +120,8 @@ impl Context {
 /// When the peer next does what is due.
 pub(crate) struct Ticks {
     next: Time,
+    /// What `next` was when the last tick ended. Inputs bring that forward, and may have waited out a rest.
+    alarm: Time,
     last: Time,
     next_upkeep: Time,
     /// The world counts as busy until then.
@@ -131,6 +143,11 @@ impl Ticks {
         let delays = (net.now.since(self.next), net.now.since(self.last));
         (self.last, self.next) = (net.now, net.now + net.round);
         delays
+    }
+
+    /// Ends a tick.
+    pub fn end(&mut self) {
+        self.alarm = self.next;
     }
 
     /// Whether this tick does the upkeep, as one in each round does.

@@ -18,7 +18,7 @@
 //!
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
-//!    that names the round (`publish/publisher.rs`).
+//!    that names the round (`publish/publisher.rs`). In a small world, name an early end for it (`publish/tempo.rs`).
 //! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again unless two admit it by
 //!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
@@ -33,16 +33,18 @@
 //!
 //! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
-//!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
+//!    vote. This is attempt 0, which has no proposer (`order/round/prevote.rs`). In a council with hubs it *backs* a
+//!    draft, and *holds* it once it has synced the set. It then prevotes no other until it is released (`voting/fast.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
-//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
+//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`voting/sending.rs`).
 //!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion, or its hub's redraft,* prevote it. For a redraft a seat may leave attempt 0 at once
 //!    (`voting/splits.rs`). A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
-//! **Every member delivers.** A certificate of precommits is the round's *proof*.
+//! **Every member delivers.** A certificate of precommits is the round's *proof*. So are the first prevotes of
+//! nine tenths of the seats, if all back one set and a quorum hold it (`council/exchange/race.rs`).
 //!
 //! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
 //!    of its set (`gossip/repair.rs`), and pass the proof on (`spread/proofs.rs`).
@@ -69,7 +71,7 @@
 //!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
 //!
 //! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
-//! They deliver the *same* events because two quorums share an honest seat: rules 6, 8, 14 and 16.
+//! They deliver the *same* events because two quorums share an honest seat: rules 5, 6, 8, 14 and 16.
 //! Gossip, clocks and timeouts decide only which set is sealed, and how soon. `docs/proof.md` has
 //! the proof, and `docs/guarantees.md` its assumptions.
 //!
@@ -94,7 +96,7 @@
 //! 1. `peer/tick.rs`: the loop that calls everything else.
 //! 2. `gossip/tree.rs`: how a parcel reaches everyone in a large world.
 //! 3. `chain/vote.rs`: all the rules that safety rests on, with no time, network or signatures.
-//! 4. `order/round.rs`: what a peer knows of an open round, and when its seat votes.
+//! 4. `order/round/prevote.rs`: which set a seat prevotes, and when.
 //! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
 //! 6. `chain/block.rs`: the sort.
 //!
@@ -179,7 +181,7 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
 pub use peer::tentative::Tentative;
-pub use stages::{Histogram, Role, Stage, Stages, Wait};
+pub use stages::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;

@@ -2,7 +2,10 @@
 //!
 //! Other parts fill the open rounds. Only this one moves the head or the clock.
 
+mod ends;
+
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::chain::block::Block;
 use crate::chain::change::Slot;
@@ -15,7 +18,7 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
-use crate::params::{SIGNATURE_US, WINDOW};
+use crate::params::{JOIN_US, SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 
 pub(crate) struct Replica {
@@ -29,6 +32,8 @@ pub(crate) struct Replica {
     fell_behind: Option<Time>,
     /// The last round that ended while it was holding.
     held_through: Round,
+    /// When the last sealed round with parcels ended.
+    last_busy_end: Time,
     forecheck: Forecheck,
 }
 
@@ -39,10 +44,11 @@ impl Replica {
         Self {
             marks: Marks::default(),
             window: Window::new(net, &ledger, cx.me),
-            clock: Clock::new(net.now, net.round, ledger.head + 1),
+            clock: Clock::new(net.now, net.round, (ledger.head + 1, ledger.tempo.early)),
             head_elsewhere: ledger.head,
             fell_behind: None,
             held_through: Round(0),
+            last_busy_end: Time(0),
             forecheck: Forecheck::default(),
             ledger,
         }
@@ -115,14 +121,21 @@ impl Replica {
         settle: impl FnOnce(&mut Context, &Self, &Arc<Block>) -> T,
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
+        let listed = self.ledger.roster.listed();
         let block = cx.shared.apply_knowing(&mut self.ledger, round, self.forecheck.authentic());
+        if !block.is_empty() {
+            self.last_busy_end = self.clock.end_of(block.round());
+        }
         let (carried, tried) = (block.carried(), self.forecheck.tried());
         self.forecheck = Forecheck::after(&cx.net, carried);
         let settled = settle(cx, self, &block);
         self.marks.note(&self.ledger);
         let left_out = self.window.slide(&mut cx.net, &self.ledger, block, term);
+        self.plan_ends(cx);
         let spared = tried.saturating_sub(left_out as usize);
         cx.notary.spent_us += SIGNATURE_US * carried.saturating_sub(spared) as u64;
+        let joins = self.ledger.roster.listed().saturating_sub(listed);
+        cx.notary.spent_us += JOIN_US * joins as u64;
         (settled, left_out)
     }
 
@@ -148,7 +161,8 @@ impl Replica {
 
     /// Starts the clock after the last round in which the recovered log has a vote.
     pub fn resume_clock(&mut self, net: &Net) {
-        self.clock = Clock::new(net.now, net.round, self.window.last_voted() + 1);
+        let early = self.ledger.tempo.early;
+        self.clock = Clock::new(net.now, net.round, (self.window.last_voted() + 1, early));
     }
 
     /// Keeps the clock within the window.
@@ -156,9 +170,9 @@ impl Replica {
         self.clock.settle(now, self.ledger.head, self.ledger.hurry_to);
     }
 
-    /// Steers the clock by the neighbours' offsets.
-    pub fn steer_clock(&mut self, now: Time, offsets: impl Iterator<Item = i64>) {
-        self.clock.steer(now, offsets);
+    /// Steers the clock by the neighbours' offsets. A world with a tempo needs it as exact as its paths allow.
+    pub fn steer_clock(&mut self, now: Time, offsets: impl Iterator<Item = i64>, path: Duration) {
+        self.clock.steer(now, offsets, (self.ledger.tempo.allowed > 0).then_some(path / 8));
         self.settle_clock(now);
     }
 

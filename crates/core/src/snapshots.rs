@@ -39,7 +39,7 @@ pub(crate) struct Snapshots {
     repeated: Option<Position>,
     /// The last report that this peer published, and when.
     reported: Option<(Option<Offer>, Time)>,
-    /// The head since which another seat has reported a snapshot past all of this peer's.
+    /// The period since which another seat has reported a snapshot past all of this peer's.
     outdone_since: Option<Round>,
     /// Where that one was, if its game did not follow. One liar can bring that about, so it is not `wanted`.
     missed: Option<Position>,
@@ -151,15 +151,15 @@ impl Snapshots {
         let past = new.filter(|&it| Some(it) > newest && it <= ledger.position).min();
         // A game that has been told of a desync has stopped for that.
         let past = past.filter(|_| self.desync(ledger).is_none());
-        self.outdone_since = past.map(|_| self.outdone_since.unwrap_or(ledger.head));
-        if self.outdone_since.is_some_and(|it| ledger.head.since(it) >= IDLE_GAME_ROUNDS) {
+        self.outdone_since = past.map(|_| self.outdone_since.unwrap_or(ledger.period()));
+        if self.outdone_since.is_some_and(|it| ledger.period().since(it) >= IDLE_GAME_ROUNDS) {
             self.missed = self.missed.max(past);
         }
     }
 
     fn candidate(&self, me: PeerId, ledger: &Ledger) -> Option<Offer> {
         let unseated = self.comparison.candidate(ledger, &self.game(me, ledger));
-        unseated.or_else(|| ledger.snapshots.candidate(self.held(), ledger.head))
+        unseated.or_else(|| ledger.snapshots.candidate(self.held(), ledger.period()))
     }
 
     /// The snapshots that a driver must not drop to make room: the last that was compared with a

@@ -69,7 +69,7 @@ pub enum Wait {
     Contest,
     /// The hub's draft or, where hubs make none, the last parcels before the prevote.
     Draft,
-    /// The certificate of prevotes.
+    /// The certificate of prevotes, or the fast proof.
     Prevotes,
     /// The proof, after that certificate.
     Precommits,
@@ -85,6 +85,52 @@ pub enum Wait {
     Replay,
 }
 
+/// Where a peer stands in an open round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundState {
+    /// The round has yet to end.
+    Running,
+    /// It has ended. A seat waits for its draft or its last parcels, and any other peer for its proof.
+    Gathering,
+    /// The seat has prevoted in its attempt, and waits for a certificate.
+    Prevoted,
+    /// It has the first attempt's certificate of prevotes, and waits for that set.
+    Matching,
+    /// It has precommitted in its attempt, and waits for the proof.
+    Precommitted,
+    /// It is in a later attempt, and waits for a set to prevote.
+    Choosing,
+    /// The peer has the proof, and waits for the set.
+    Repairing,
+    /// It has both, and waits only for earlier rounds.
+    Sealed,
+}
+
+/// Where the set that a seat prevotes comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// Its hub's draft.
+    Draft,
+    /// The parcels that it has.
+    Pool,
+    /// Those that it had at the stable age, which many others have prevoted.
+    EarlierPool,
+    /// The empty set, along with its vote on a later round.
+    Ride,
+    /// Its hub's redraft.
+    Redraft,
+    /// Another seat's suggestion.
+    Suggestion,
+    /// The latest certificate of prevotes that it knows.
+    Certified,
+    /// The empty set, since the round has outlasted its calls.
+    Empty,
+    /// The set that it holds, from which it has not been released.
+    Held,
+}
+
 /// How often each number of milliseconds was measured.
 pub type Histogram = BTreeMap<u32, u64>;
 
@@ -95,6 +141,10 @@ pub struct Stages {
     pub times_ms: BTreeMap<Role, BTreeMap<Stage, Histogram>>,
     /// Its rounds, by what they waited for.
     pub waits: BTreeMap<Role, BTreeMap<Wait, u64>>,
+    /// How often an open round, even an empty one, was found in a new state.
+    pub states: BTreeMap<RoundState, u64>,
+    /// Its seat's prevotes, by where their sets came from.
+    pub prevotes: BTreeMap<Source, u64>,
 }
 
 impl Stages {
@@ -128,6 +178,8 @@ pub(crate) struct Lap {
     pub end: Option<Time>,
     pub timeline: Timeline,
     pub was_contested: bool,
+    /// A fast proof has sealed it.
+    pub was_fast: bool,
     /// When each of this peer's calls in it was made, and was signed.
     pub calls: Vec<(Time, Time)>,
     /// What it takes until a seat prevotes if all is well, and what each of the two votes takes.
@@ -171,6 +223,10 @@ impl Stopwatch {
                 (late(end, prevoted, first), Wait::Draft),
                 (late(prevoted, certified, step), Wait::Prevotes),
                 (late(certified, proved, step), Wait::Precommits),
+            ]),
+            (Some(prevoted), None) if lap.was_fast => delays.extend([
+                (late(end, prevoted, first), Wait::Draft),
+                (late(prevoted, proved, step), Wait::Prevotes),
             ]),
             _ => delays.push((late(end, proved, first + 2 * step), Wait::Proof)),
         }

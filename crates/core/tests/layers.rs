@@ -32,10 +32,11 @@ const CORE: Levels = &[
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate", "hub_lot", "signed_last"],
+    &["params", "numbering", "gate", "hub_lot"],
     &["change", "census", "client_event"],
     &["parcel", "roster", "clients"],
-    &["sum", "recovery", "shares", "carried"],
+    &["sum", "recovery", "shares", "carried", "tempo"],
+    &["signed_last"],
     &["council", "histories", "handover"],
     &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],

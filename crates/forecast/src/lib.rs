@@ -194,7 +194,7 @@ impl Conditions {
         let pushed = params::balls(self.peers) as f64 / self.peers as f64;
         let (copies, sources) = if seats > params::ALL_COLLECT as f64 {
             // A tree brings one copy. Feeders and hubs get more, and so do those that gossip reaches.
-            let spare = (params::FEEDERS + params::INGRESS_HUBS) as f64 / self.peers as f64;
+            let spare = (params::LEAST_FEEDERS + params::INGRESS_HUBS) as f64 / self.peers as f64;
             (1.05 + spare + 1.0 / params::GOSSIPED_ONE_IN as f64, params::FEW_SOURCES)
         } else {
             // Every ball is a copy, and so is the answer to each bin that they leave empty.

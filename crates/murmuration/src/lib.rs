@@ -77,7 +77,7 @@ pub use murmuration_core::{
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
 };
-pub use murmuration_core::{Histogram, Role, Stage, Stages, Wait};
+pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
 pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};

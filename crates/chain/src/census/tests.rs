@@ -31,7 +31,7 @@ impl Crowd {
     fn term(&mut self, joined: usize, left: usize, evicted: usize) {
         self.members = self.members + joined - left - evicted;
         self.terms += 1;
-        self.census.end_term(Round(self.terms * WINDOW), self.members, evicted);
+        self.census.end_term(Some(Round(self.terms * WINDOW)), self.members, evicted);
     }
 
     /// Runs for some terms, and returns the fewest liars that were borne with every place filled.
@@ -158,7 +158,7 @@ fn polite_leaves_after_a_loss_never_raise_the_liars_that_a_council_bears() {
     let mut succession = Succession::new(&World::new(PeerId([0; 32])), 10_000);
     let mut shrink_to = |members: u32, is_eviction: bool| {
         let gone = roster.dismiss_all(Round(WINDOW), |slot, _| slot.0 >= members);
-        succession.count(&roster, Round(WINDOW), if is_eviction { gone } else { 0 });
+        succession.count(&roster, Some(Round(WINDOW)), if is_eviction { gone } else { 0 });
         succession.draw(&roster, [0; 32]).thresholds().liars
     };
     let mut borne = shrink_to(6500, true);
@@ -195,7 +195,7 @@ fn a_council_that_is_drawn_while_newcomers_replace_leavers_bears_the_liars_among
                 .unwrap();
         }
     }
-    succession.count(&roster, Round(WINDOW), 0);
+    succession.count(&roster, Some(Round(WINDOW)), 0);
     succession.next(&roster, &first, Round(WINDOW), &[1; 32]);
     let liars = succession.successors.expect("the council is worn").thresholds().liars;
     let risk: f64 = params::draw_chances(6000, 1000, 2048)[liars + 1..].iter().sum();

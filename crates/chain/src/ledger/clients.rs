@@ -59,8 +59,8 @@ impl Ledger {
             // An honest gateway has checked them, and a forgery has every peer check the round twice.
             let is_honest = has_no_forgery || known.covers(self, own);
             if !is_honest {
-                let round = self.head + 1;
-                self.account_mut(own[0].gateway).usage.add(round, FALSE_KEY_BYTES);
+                let period = self.tempo.period_of(self.head + 1);
+                self.account_mut(own[0].gateway).usage.add(period, FALSE_KEY_BYTES);
             }
             verdicts.extend(own.iter().map(|it| is_honest && self.counts(&it.event, &mut new)));
         }
@@ -109,10 +109,12 @@ impl Ledger {
                 self.clients.add(event, key, now, life);
             }
         }
+        // A round that clocks jumped over pays in full, as it did before any could end early.
+        let lasts = if self.tempo.early > 0 { block.skips.1 } else { Default::default() };
         self.clients.pass_round(
             self.time,
             life,
-            self.limits.bytes_per_round.into(),
+            lasts.share_of(self.limits.bytes_per_round.into()),
             self.version(),
         );
         if has_chosen_key && is_v2 {

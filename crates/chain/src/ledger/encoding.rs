@@ -8,6 +8,7 @@
 //! | The gate's calendar | In a certified world, from version 1 on |
 //! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
 //! | The clients' spent keys, and the receipts' checksums | With the part before, from version 2 on. These count as some of that |
+//! | The tempo, and the members' wishes | Once there is any, which is from version 3 on. [`TEMPO_MARK`] then stands for [`CLIENTS_MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
@@ -23,6 +24,7 @@ use crate::version::Versions;
 /// Stands where version 0 has the world's ID. That is a hash, so no world has this one.
 const MARK: Hash = *b"murmuration ledger, of a version";
 const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
+const TEMPO_MARK: Hash = *b"murmuration ledger, with a tempo";
 
 /// Postcard stores no count, and uses this only to limit what is read. The marks and the version say what follows.
 const ELEMENTS: usize = usize::MAX;
@@ -51,6 +53,8 @@ macro_rules! layout {
                 clients: Default::default(),
                 topics: Default::default(),
                 receipt_checksums: Default::default(),
+                tempo: Default::default(),
+                wishes: Default::default(),
                 base: Hash::default(),
             };
             $(if ledger.version() >= LedgerVersion::$version {
@@ -82,7 +86,7 @@ impl Ledger {
     /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
     pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
         match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
-            Ok(((MARK | CLIENTS_MARK, versions), _)) => versions.needed(),
+            Ok(((MARK | CLIENTS_MARK | TEMPO_MARK, versions), _)) => versions.needed(),
             _ => LedgerVersion::V0,
         }
     }
@@ -91,11 +95,14 @@ impl Ledger {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let mut out = out.serialize_tuple(ELEMENTS)?;
-        let has_clients = self.clients != Default::default()
+        let has_tempo = self.tempo != Default::default() || self.wishes != Default::default();
+        let has_clients = has_tempo
+            || self.clients != Default::default()
             || self.topics != Default::default()
             || self.receipt_checksums != Default::default();
         if self.versions != Versions::new(LedgerVersion::V0) {
-            out.serialize_element(if has_clients { &CLIENTS_MARK } else { &MARK })?;
+            let mark = if has_clients { &CLIENTS_MARK } else { &MARK };
+            out.serialize_element(if has_tempo { &TEMPO_MARK } else { mark })?;
             out.serialize_element(&self.versions)?;
         }
         out.serialize_element(&self.world)?;
@@ -108,6 +115,9 @@ impl Serialize for Ledger {
         }
         if has_clients && self.version() >= LedgerVersion::V2 {
             out.serialize_element(&(&self.clients.spent, &self.receipt_checksums))?;
+        }
+        if has_tempo {
+            out.serialize_element(&(self.tempo, &self.wishes))?;
         }
         out.end()
     }
@@ -131,18 +141,22 @@ impl<'de> Visitor<'de> for Decoder {
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
         let mark = next(&mut input)?;
         let start = match mark {
-            MARK | CLIENTS_MARK => (next(&mut input)?, next(&mut input)?),
+            MARK | CLIENTS_MARK | TEMPO_MARK => (next(&mut input)?, next(&mut input)?),
             world => (Versions::new(LedgerVersion::V0), world),
         };
         let mut ledger = read_fields(start, &mut input)?;
         if ledger.stores_calendar() {
             ledger.gate.calendar = next(&mut input)?;
         }
-        if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V1 {
+        let has_clients = matches!(mark, CLIENTS_MARK | TEMPO_MARK);
+        if has_clients && ledger.version() >= LedgerVersion::V1 {
             (ledger.clients, ledger.topics) = next(&mut input)?;
         }
-        if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V2 {
+        if has_clients && ledger.version() >= LedgerVersion::V2 {
             (ledger.clients.spent, ledger.receipt_checksums) = next(&mut input)?;
+        }
+        if mark == TEMPO_MARK && ledger.version() >= LedgerVersion::V3 {
+            (ledger.tempo, ledger.wishes) = next(&mut input)?;
         }
         Ok(ledger)
     }

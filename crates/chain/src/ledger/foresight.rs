@@ -32,7 +32,7 @@ impl Ledger {
         coming.iter().for_each(|it| roster.suppose_joined(it, end));
         roster.dismiss_all(end, |_, member| going.contains(&member.contact.id));
         succession.amend(settings);
-        succession.count(&roster, end, 0);
+        succession.count(&roster, { self.tempo }.end_term(end), 0);
         let next = succession.next(&roster, &self.terms[1].council, end, &self.chain);
         let is_new =
             |council: &Council| succession.is_by_lot(&roster) && council.seed == self.chain;

@@ -36,8 +36,9 @@ impl Ledger {
     ) -> Self {
         let (roster, mut succession) =
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
+        succession.version = version;
         let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed) };
+        let term = Term { anchor, council: succession.draw(&roster, *seed), version };
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
         let mut ledger = Self {
@@ -53,6 +54,8 @@ impl Ledger {
             voters: Arc::new(world.voters.clone()),
             time: 1,
             hurry_to: Round(0),
+            tempo: Default::default(),
+            wishes: Default::default(),
             heard: Round(0),
             head: Round(0),
             position: Position(0),

@@ -127,7 +127,7 @@ fn an_updated_host_waits_for_its_guests_but_not_for_ever() {
     assert_eq!(ledger.versions.needed(), LedgerVersion::V0);
 
     let (mut later, end) = (ledger.versions.clone(), Round(WINDOW + FOLLOWERS_GRACE_ROUNDS));
-    later.end_term(end, &ledger.roster, ledger.councils());
+    later.end_term((end, end), &ledger.roster, ledger.councils());
     assert_eq!(later.needed(), LedgerVersion::V1);
 
     publish(&mut ledger, 1, SPEAKS);
@@ -298,4 +298,43 @@ fn print_what_clients_and_topics_take() {
             "  {kept} bytes kept; slices of a hundredth in 1, 2, 5 and 10 topics take {sizes:?}"
         );
     }
+}
+
+#[test]
+fn a_fast_proof_counts_from_the_first_term_of_version_3_and_needs_its_backers_and_holders() {
+    use crate::council::Notary;
+    use crate::sum::{Signer, Span, Statement};
+    use crate::vote::{Memory, Step};
+
+    let mut ledger = founded(LedgerVersion::V2, 66);
+    (0..66).for_each(|member| ledger.versions.note(Slot(member), LedgerVersion::V3));
+    idle(&mut ledger, WINDOW + 1);
+    let proves = |ledger: &Ledger, round, attempt, [holders, backers]: [u16; 2]| {
+        let (term, mut notary) = (ledger.term(round), Notary::new(ledger.world, Scheme::Bls));
+        let (span, step, digest, anchor) =
+            (Span::ONE, Step::Prevote, ParcelSet::EMPTY, term.anchor);
+        let statement = Statement { round, span, attempt, step, digest, anchor };
+        let vote = |seat| {
+            let memory = [Memory::Holding, Memory::Backing, Memory::Sure];
+            let signer = Signer {
+                memory: memory[usize::from(seat >= holders) + usize::from(seat >= backers)],
+                times: 1,
+                seat,
+            };
+            (notary.sign(&VoteSecret([0; 32]), statement, signer), [signer])
+        };
+        let votes = Vec::from_iter((0..66).map(vote));
+        let mut sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
+        sum.statement.step = Step::Fast;
+        notary.prove(term, round, &Arc::new(sum)).is_ok()
+    };
+    let first = Round(2 * WINDOW + 1);
+    assert!(!proves(&ledger, first - 1, 0, [66, 66]) && proves(&ledger, first, 0, [37, 60]));
+    assert!(!proves(&ledger, first, 0, [36, 66]) && !proves(&ledger, first, 0, [59, 59]));
+    assert!(!proves(&ledger, first, 1, [66, 66]));
+    while !ledger.is_checkpoint() {
+        idle(&mut ledger, 1);
+    }
+    let stored = unpack::<Ledger>(&pack(&ledger)).unwrap().validated().unwrap();
+    assert!(proves(&stored, stored.head + 1, 0, [37, 60]));
 }

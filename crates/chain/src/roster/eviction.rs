@@ -94,6 +94,12 @@ impl Roster {
         Some(member.suspected? + (wait - HEARING_ROUNDS))
     }
 
+    /// The first end of a term after `head` at which a suspect has had its time to answer.
+    pub fn last_chance(&self, member: &Member, head: Round) -> Option<Round> {
+        let due = (self.hearing(member)? + HEARING_ROUNDS).max(head + 1);
+        Some(Round(due.0.next_multiple_of(crate::params::WINDOW)))
+    }
+
     /// Dismisses the suspects that have had their time to answer by `round`, if the last round with parcels
     /// was `heard`. Returns how many of them were voters.
     ///

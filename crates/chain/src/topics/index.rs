@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
 use crate::types::codec::{pack, prefix, unpack};
-use crate::types::{Event, EventId, Malformed, PeerId, Position, Round, Timestamp, Topic};
+use crate::types::{Event, EventId, Extent, Malformed, PeerId, Position, Round, Timestamp, Topic};
 
 /// How many topics a client may take.
 pub const MAX_TOPICS: usize = 64;
@@ -84,24 +84,43 @@ pub struct RoundEnd {
     pub position: Position,
     /// The start of the [chain](Block::chain).
     pub checksum: [u8; 4],
-    /// World time at its start, and whether it took any.
-    time: (u64, bool),
+    /// World time at its start, in whole periods, and what it took of the next.
+    time: (u64, Taken),
+}
+
+/// An [`Extent`] as tips are hashed: 1 is a whole period, and 0 is none of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
+struct Taken(Extent);
+
+impl Default for Taken {
+    fn default() -> Self {
+        0.into()
+    }
+}
+
+impl From<u32> for Taken {
+    fn from(bits: u32) -> Self {
+        Self((bits ^ 1).into())
+    }
+}
+
+impl From<Taken> for u32 {
+    fn from(taken: Taken) -> u32 {
+        u32::from(taken.0) ^ 1
+    }
 }
 
 impl RoundEnd {
     pub fn of(block: &Block) -> Self {
-        let (round, position, time) = (block.round(), block.through(), block.time());
-        Self {
-            round,
-            position,
-            checksum: prefix(&block.chain),
-            time: (time.start, !time.is_empty()),
-        }
+        let (round, position) = (block.round(), block.through());
+        let time = (block.time().start, Taken(block.skips.1));
+        Self { round, position, checksum: prefix(&block.chain), time }
     }
 
-    /// As [`Block::time`].
-    pub fn time(&self) -> Range<u64> {
-        self.time.0..self.time.0.saturating_add(self.time.1.into())
+    /// As [`Block::moments`].
+    pub fn moments(&self) -> Range<u64> {
+        self.time.1.0.after(self.time.0)
     }
 }
 

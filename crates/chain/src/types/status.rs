@@ -221,6 +221,8 @@ pub struct Counters {
     pub restamped_events: u64,
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
+    /// Rounds that one vote sealed.
+    pub fast_rounds: u64,
     /// Parcels that it admitted as a hub.
     pub admitted_parcels: u64,
     /// Own parcels that no hub acknowledged, and that were stamped again at once.

@@ -34,6 +34,7 @@ pub(super) const TOTALS: &[Total] = &[
     ("late_events", "Events dropped because their place had passed.", |c, _| c.late_events),
     ("restamped_events", "Own events stamped again after missing a round.", |c, _| c.restamped_events),
     ("contested_rounds", "Rounds that took more than one attempt.", |c, _| c.contested_rounds),
+    ("fast_rounds", "Rounds that one vote sealed.", |c, _| c.fast_rounds),
     ("admitted_parcels", "Parcels that it admitted as a hub.", |c, _| c.admitted_parcels),
     ("repeated_parcels", "Own parcels that no hub acknowledged, and that were stamped again at once.", |c, _| c.repeated_parcels),
     ("drafts_prevoted", "Rounds in which it prevoted a hub's draft.", |c, _| c.drafts_prevoted),

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::sum::Sum;
+use murmuration_chain::tempo::FASTEST;
 use murmuration_chain::types::{Round, Time};
 
 use super::Output;
@@ -316,9 +317,12 @@ impl Connections {
             self.note_progress();
         }
         if self.deadline().is_some_and(|it| now >= it)
-            && let Some(Watch { since, head, .. }) = self.watch.take()
+            && let Some(Watch { since, head, goal: old_goal, .. }) = self.watch.take()
         {
-            let passed = now.since(since).div_duration_f64(round);
+            // A small world may seal several rounds in a period.
+            let periods = now.since(since).div_duration_f64(round);
+            let passed =
+                (goal.since(old_goal) as f64).clamp(periods, periods * f64::from(FASTEST + 1));
             if !needs.has_work && (reached.since(head) as f64) < 1.5 * passed {
                 self.swap(now);
             }

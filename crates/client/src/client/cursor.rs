@@ -238,7 +238,7 @@ impl Cursor {
             return Err(OTHER_RUN);
         }
         self.retrace(ledger.head, prefix(&ledger.chain))?;
-        self.reach(ledger.head, ledger.position, Moment::after_rounds(ledger.time))
+        self.reach(ledger.head, ledger.position, Moment::at(ledger.moment()))
     }
 
     /// It has been shown its topics up to this head.
@@ -252,7 +252,7 @@ impl Cursor {
                 self.place = trust.place(tip.end.position, checksum);
             }
         }
-        self.reach(end.round, end.position, Moment::after_rounds(end.time().end))
+        self.reach(end.round, end.position, Moment::at(end.moments().end))
     }
 
     /// Fails if the game has acted on the time of another round with this number.

@@ -328,6 +328,8 @@ impl Outbox {
             };
             entry.signed.take_if(|it| !fits(&it.0.terms));
             if entry.valid_until.take_if(|it| *it <= (history, head)).is_some() {
+                // Where rounds end early, a life may be over before the other gateway's turn has come.
+                self.retry_at = Some(Time(0));
                 entry.lives += 1;
                 entry.doom = entry.doom.or((entry.lives >= LIVES).then_some(BUSY));
                 if std::mem::take(&mut entry.is_only_use) {

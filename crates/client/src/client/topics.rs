@@ -185,7 +185,7 @@ impl SomeTopics {
             for (event, key) in round.events {
                 let place =
                     trust.place(event.position, Some(checksum_of_prefix(round.end.checksum)));
-                let moment = Moment::within(round.end.time(), event.id.timestamp);
+                let moment = Moment::within(round.end.moments(), event.id.timestamp);
                 hands.cursor.pass(place, moment, Delivery::Event(event.clone()))?;
                 hands.outbox.on_event(&event, key, place);
             }

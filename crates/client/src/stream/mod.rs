@@ -61,20 +61,20 @@ const FRACTION_BITS: u32 = 8;
 pub struct Moment(u64);
 
 impl Moment {
-    /// The end of so many rounds.
-    pub fn after_rounds(rounds: u64) -> Self {
-        Self(rounds << FRACTION_BITS)
+    /// So many 256ths of a round after the world began.
+    pub fn at(moment: u64) -> Self {
+        Self(moment)
     }
 
     /// The time of something in a block.
     pub fn of(block: &Block, timestamp: Timestamp) -> Self {
-        Self::within(block.time(), timestamp)
+        Self::within(block.moments(), timestamp)
     }
 
-    /// The same for a block with this [time](Block::time).
-    pub fn within(time: std::ops::Range<u64>, timestamp: Timestamp) -> Self {
-        let fraction = if time.is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
-        Self(Self::after_rounds(time.start).0 + fraction)
+    /// The same for a block with these [moments](Block::moments).
+    pub fn within(moments: std::ops::Range<u64>, timestamp: Timestamp) -> Self {
+        let period = moments.start >> FRACTION_BITS << FRACTION_BITS;
+        Self((period | (timestamp.0 % (1 << FRACTION_BITS))).max(moments.start).min(moments.end))
     }
 
     /// In whole milliseconds, for rounds of this length.

@@ -81,9 +81,10 @@ fn a_gateway_can_neither_withhold_nor_change_an_event_of_a_topic() {
     }
 }
 
-/// The longest that an event comes later than the quickest, if the standby falls silent so long after the gateway.
-fn delay_when_both_die(apart_s: f64) -> Duration {
+/// When the quickest and the slowest event come, less their turns, if the standby falls silent so long after the gateway.
+fn delays_when_both_die(apart_s: f64, ends_early: bool) -> (u64, u64) {
     let mut town = Town::of(4);
+    town.houses.iter_mut().for_each(|it| it.peer.end_rounds_early(ends_early));
     let player = town.join_for_ore(Start::Recent);
     town.run(4.0);
     town.chatter(12.0, 40);
@@ -100,14 +101,17 @@ fn delay_when_both_die(apart_s: f64) -> Duration {
     // The topic has an event every 0.3 s.
     let items = (0..).zip(items_of_ore(&town.players[player]));
     let delays_us = items.map(|(number, (at, _))| at.0 - number * 300_000);
-    Duration::from_micros(delays_us.clone().max().unwrap() - delays_us.min().unwrap())
+    (delays_us.clone().min().unwrap(), delays_us.max().unwrap())
 }
 
 /// The simulator's modelled clients rest on this. They lose 2 s, or up to 3.2 s if they move to a dead standby.
 #[test]
 fn a_client_whose_standby_dies_with_its_gateway_misses_nothing() {
     for tenths in (-16..=24).step_by(2) {
-        let delay = delay_when_both_die(f64::from(tenths) / 10.0);
+        // Both count from the quickest in whole periods, so that being quicker still is no loss.
+        let [(least, slow), (_, brisk)] =
+            [false, true].map(|it| delays_when_both_die(f64::from(tenths) / 10.0, it));
+        let delay = Duration::from_micros(slow.max(brisk) - least);
         let most_ms = if (1..16).contains(&tenths) { 2500 } else { 2000 };
         assert!(delay < Duration::from_millis(most_ms), "{tenths}: {delay:?}");
     }

@@ -8,7 +8,7 @@
 //!
 //! - [`seat`] has one round's timers, and says what to sync and what to send.
 //! - [`tally`] adds up votes.
-//! - [`exchange`] joins those two to the network.
+//! - [`exchange`] joins those two to the network, and races fast proofs against certificates.
 //! - [`fence`] says how well a restarted seat remembers each round.
 //! - [`watermark`] shows that its log is no old copy.
 

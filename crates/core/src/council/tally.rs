@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use crate::chain::council::{Council, Notary};
 use crate::chain::sum::{Signer, Sum};
+use crate::vote::{Memory, Step, Turnout};
 
 /// A seat's vote, or a collector's sum.
 pub(super) struct Part {
@@ -47,6 +48,16 @@ impl Part {
         (&self.sum, &self.signers)
     }
 
+    /// The best memory in it.
+    pub fn memory(&self) -> Memory {
+        self.signers[0].memory
+    }
+
+    /// A collector's later sums are no smaller than its earlier ones.
+    fn size(&self) -> (usize, usize) {
+        (self.signers.len(), self.signers.partition_point(|it| it.memory == Memory::Holding))
+    }
+
     /// Whether it is its sender's own vote.
     pub fn is_vote(&self) -> bool {
         matches!(self.signers[..], [only] if only.seat == self.from)
@@ -61,6 +72,8 @@ pub(super) struct Tally {
     pub sums: Vec<Part>,
     /// The last checked sum of `votes`, and how many there were.
     own_sum: Option<(usize, Arc<Sum>)>,
+    /// The last checked sum of all its parts, and how many seats that has.
+    whole: Option<(usize, Arc<Sum>)>,
     /// The seats that sent false parts. The caller takes them from here.
     pub forgers: Vec<u16>,
     /// Whether it has dropped hearsay. The caller takes this too.
@@ -71,13 +84,37 @@ impl Tally {
     /// Keeps a collector's sum, unless it has sent a larger one. Its checked sum may be the smaller, for want of forged votes.
     pub fn add_sum(&mut self, part: Part) {
         match self.sums.iter_mut().find(|known| known.from == part.from) {
-            Some(known) if known.signers.len() <= part.signers.len() => *known = part,
+            Some(known) if known.size() <= part.size() => *known = part,
             Some(known) if (known.trust, part.trust) == (Trust::Hearsay, Trust::Vouched) => {
                 *known = part
             }
             Some(_) => {}
             None => self.sums.push(part),
         }
+    }
+
+    /// Takes the vote of a seat that now holds the set in place of the one that only backed it, and says whether it has.
+    pub fn upgrade(&mut self, vote: Part) -> bool {
+        let is_outdated = |it: &&mut Part| {
+            (it.from, it.memory(), vote.memory()) == (vote.from, Memory::Backing, Memory::Holding)
+        };
+        let Some(known) = self.votes.iter_mut().find(is_outdated) else { return false };
+        (*known, self.own_sum) = (vote, None);
+        true
+    }
+
+    pub fn signers(&self) -> impl Iterator<Item = &Signer> {
+        self.sums.iter().chain(&self.votes).flat_map(|part| &part.signers)
+    }
+
+    /// How many signers its parts list. A seat may be among them several times.
+    pub fn listed(&self) -> usize {
+        self.sums.iter().chain(&self.votes).map(|part| part.signers.len()).sum()
+    }
+
+    /// The votes that its parts claim to hold.
+    pub fn turnout(&self, council: &Council) -> Turnout {
+        council.turnout(self.signers())
     }
 
     /// How many collectors have sent any of these tallies a sum, and how many seats they list.
@@ -119,8 +156,38 @@ impl Tally {
         self.own_sum.as_ref().map(|(_, sum)| sum.clone())
     }
 
-    /// A checked certificate, if the parts make one.
-    pub fn certificate(&mut self, council: &Council, notary: &mut Notary) -> Option<Sum> {
+    /// A checked certificate of a step, if the parts make one.
+    pub fn certificate(
+        &mut self,
+        step: Step,
+        council: &Council,
+        notary: &mut Notary,
+    ) -> Option<Sum> {
+        let thresholds = council.thresholds();
+        let may_do = self.listed() >= thresholds.quorum();
+        may_do.then(|| {
+            self.sum_until(|votes| step.is_certified(thresholds, votes), council, notary)
+        })?
+    }
+
+    /// A checked sum of all the seats that its parts speak for. There is none if it had to drop a false one.
+    pub fn whole(&mut self, council: &Council, notary: &mut Notary) -> Option<Arc<Sum>> {
+        let seats = self.seats(council);
+        if self.whole.as_ref().is_none_or(|it| it.0 != seats) {
+            let sum =
+                self.sum_until(|votes| votes.at_least(Memory::Blank) == seats, council, notary);
+            self.whole = sum.map(|sum| (seats, Arc::new(sum)));
+        }
+        self.whole.as_ref().map(|it| it.1.clone())
+    }
+
+    /// A checked sum of as many parts as it takes for their votes to be enough.
+    fn sum_until(
+        &mut self,
+        is_enough: impl Fn(Turnout) -> bool,
+        council: &Council,
+        notary: &mut Notary,
+    ) -> Option<Sum> {
         let mut was_too_long = false;
         loop {
             let mut parts = Vec::from_iter(self.sums.iter_mut().chain(&mut self.votes));
@@ -129,7 +196,7 @@ impl Tally {
             if was_too_long {
                 parts.reverse();
             }
-            let parts = quorum_among(parts, council)?;
+            let parts = enough_among(parts, council, &is_enough)?;
             if parts.iter().any(|part| part.trust == Trust::Hearsay) {
                 let sum = notary.add(parts.iter().map(|part| part.term()));
                 if let Some(sum) = sum.filter(|sum| notary.is_authentic(council, sum)) {
@@ -162,24 +229,25 @@ impl Tally {
     }
 }
 
-/// Enough of the parts for a quorum, taken in their order.
-fn quorum_among<'a>(parts: Vec<&'a mut Part>, council: &Council) -> Option<Vec<&'a mut Part>> {
-    let thresholds = council.thresholds();
-    if parts.iter().map(|part| part.signers.len()).sum::<usize>() < thresholds.quorum() {
-        return None;
-    }
-    let (mut best, mut seats, mut chosen) = (vec![None; council.len()], 0, Vec::new());
+/// Enough of the parts, taken in their order.
+fn enough_among<'a>(
+    parts: Vec<&'a mut Part>,
+    council: &Council,
+    is_enough: impl Fn(Turnout) -> bool,
+) -> Option<Vec<&'a mut Part>> {
+    let (mut best, mut turnout, mut chosen) =
+        (vec![None; council.len()], Turnout::default(), Vec::new());
     for part in parts {
-        let mut adds = false;
+        let before = turnout;
         for signer in &part.signers {
             let known = &mut best[usize::from(signer.seat)];
             if known.is_none_or(|known| signer.memory < known) {
-                seats += usize::from(known.is_none());
-                (*known, adds) = (Some(signer.memory), true);
+                known.replace(signer.memory).into_iter().for_each(|it| turnout.0[it as usize] -= 1);
+                turnout.0[signer.memory as usize] += 1;
             }
         }
-        chosen.extend(adds.then_some(part));
-        if seats >= thresholds.quorum() && thresholds.is_quorum(best.iter().flatten().copied()) {
+        chosen.extend((turnout != before).then_some(part));
+        if is_enough(turnout) {
             return Some(chosen);
         }
     }

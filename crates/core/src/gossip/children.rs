@@ -17,8 +17,8 @@ use crate::types::{Contact, PeerId, Time};
 
 /// The most children of any peer, so that the last is not kept waiting by the others.
 const MAX_CHILDREN: usize = 8;
-/// A child gives way to a peer whose packed uplink is this much higher, which is twice as fast.
-const FASTER_STEPS: u8 = 8;
+/// A child gives way to a peer whose [`claim`] is this much higher, as that of a line twice as fast is.
+const FASTER_STEPS: u8 = 4;
 /// A child that loses its place is fed for this many more rounds, in which it finds another parent.
 pub(crate) const NOTICE_ROUNDS: u32 = 4;
 /// The stream's rate wavers by this factor, and that must not cost a child its place.
@@ -47,8 +47,8 @@ pub(crate) struct Children {
     /// The latter, each with the end of its notice.
     dismissed: Vec<(LinkId, Time)>,
     outflow: Outflow,
-    /// The least uplink that a new child must have, packed as in a heartbeat.
-    pub least_uplink: u8,
+    /// The least [`claim`] that a new child must have.
+    pub least_claim: u8,
     /// Whether this peer is a feeder of any council. It then pushes only that council's rounds.
     is_feeder: bool,
     /// The most that the stream has lately been, which the trees are shaped for.
@@ -58,6 +58,13 @@ pub(crate) struct Children {
 /// Whether a member has a direct path only to those that can be dialled.
 pub(crate) fn has_random_ports(ledger: &Ledger, id: PeerId) -> bool {
     ledger.roster.address(id).is_some_and(|it| it.addr.port() == Contact::RANDOM_PORTS)
+}
+
+/// How strong a claim a `child` with this packed uplink has to a place at a `parent`. Seats come first, since each round
+/// waits for them, and then fast lines, which can have children of their own. A feeder's children outlast councils.
+pub(crate) fn claim(ledger: &Ledger, parent: PeerId, (child, uplink): (PeerId, u8)) -> u8 {
+    let comes_first = ledger.has_seat(child) && !ledger.is_feeder(parent);
+    uplink / 2 + 128 * u8::from(comes_first)
 }
 
 /// The mean of all uplinks in bytes a second, as most neighbours reckon it.
@@ -74,7 +81,7 @@ pub(crate) fn largest_stream(net: &Net) -> f64 {
 /// Whether this peer waits for the processor for as long as a hop takes, and most others do not.
 pub(crate) fn is_starved(net: &Net) -> bool {
     let has_time = |link: &&Link| link.alive && !link.heartbeat.flags.short_of_time;
-    net.cpu_lag.turns(4) > net.round
+    net.budget.turns(4) > net.round
         && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
 }
 
@@ -92,6 +99,8 @@ impl Children {
 
     /// Pushes those parcels. Call this in every tick.
     pub fn push(&mut self, net: &mut Net) {
+        // A child that has another parent gets everything twice until this.
+        self.served.retain(|&id| net[id].heartbeat.flags.wants_feed);
         self.outflow.send(net, &self.served);
     }
 
@@ -110,8 +119,8 @@ impl Children {
         (net.uplink.offered_bytes_per_s() * share - FIXED_BYTES_PER_S) / stream
     }
 
-    /// Gives out the places for a stream of so many `bytes_per_s`, among the `level` links. Fast uplinks come first,
-    /// since they can have children of their own. Call this once a round.
+    /// Gives out the places for a stream of so many `bytes_per_s`, among the `level` links, by their claims.
+    /// Call this once a round.
     pub fn review(
         &mut self,
         net: &mut Net,
@@ -141,10 +150,12 @@ impl Children {
                 && (!is_last_resort || has_random_ports(ledger, link.peer))
         };
         let asks = |id: &LinkId| net[*id].heartbeat.flags.wants_feed && may_ask(&net[*id]);
-        let claim =
-            |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));
+        let claim = |link: &Link| {
+            claim(ledger, me, (link.peer, link.heartbeat.uplink))
+                .saturating_add(FASTER_STEPS * u8::from(link.child))
+        };
         let mut children = Vec::from_iter(level.iter().copied().filter(asks));
-        children.sort_by_key(|&id| (Reverse(claim(&net[id])), net[id].distance()));
+        children.sort_by_cached_key(|&id| (Reverse(claim(&net[id])), net[id].distance()));
         let refused = children.split_off(room.min(children.len()));
         self.dismissed
             .retain(|(id, end)| net.now < *end && level.contains(id) && !children.contains(id));
@@ -152,8 +163,9 @@ impl Children {
         self.dismissed.extend(refused.iter().filter(|id| before.contains(id)).map(|&id| (id, end)));
         net.links_mut().for_each(|link| link.child = false);
         children.iter().for_each(|&id| net[id].child = true);
+        children.iter().filter(|id| !before.contains(id)).for_each(|&id| net[id].heartbeat_soon());
         let weakest = children.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
-        self.least_uplink = if children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
+        self.least_claim = if children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
         self.served = children;
         self.served.extend(self.dismissed.iter().map(|&(id, _)| id));
     }

@@ -7,6 +7,7 @@
 pub(crate) mod batches;
 pub(crate) mod children;
 pub(crate) mod ingress;
+pub(crate) mod introductions;
 pub(crate) mod neighbours;
 pub(crate) mod pool;
 pub(crate) mod proximity;

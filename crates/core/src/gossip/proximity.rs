@@ -107,7 +107,13 @@ fn try_random(net: &mut Net, ledger: &Ledger, me: Contact, most: usize) {
     try_out(net, me, members.map(|member| member.contact), most);
 }
 
-fn try_out(net: &mut Net, me: Contact, contacts: impl Iterator<Item = Contact>, most: usize) {
+/// Opens links to up to `most` of these peers, for long enough to judge them.
+pub(super) fn try_out(
+    net: &mut Net,
+    me: Contact,
+    contacts: impl Iterator<Item = Contact>,
+    most: usize,
+) {
     let direct = contacts.filter(|it| it.id != me.id && !it.needs_relay_to(me));
     let new = direct.filter(|contact| net.find(contact.id).is_none());
     for contact in new.take(most).collect::<Vec<_>>() {

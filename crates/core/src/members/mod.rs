@@ -1,6 +1,7 @@
 //! Joining and leaving the roster, and finding its members.
 
 mod addresses;
+mod crowd;
 mod eclipse;
 pub(crate) mod membership;
 pub(crate) mod neighbourhood;

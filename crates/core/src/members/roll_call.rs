@@ -60,7 +60,7 @@ fn shortfall(ledger: &Ledger, answer: impl Fn(PeerId) -> Option<Option<Memory>>)
     let with = |memory| present.iter().filter(|&&its| its == memory).count();
     let needed = |memory| {
         let votes = |more| present.iter().flatten().copied().chain(vec![memory; more]);
-        (0..=absent.len()).find(|&more| council.thresholds().is_quorum(votes(more)))
+        (0..=absent.len()).find(|&more| council.thresholds().is_quorum(votes(more).collect()))
     };
     Shortfall {
         seats: council.len(),

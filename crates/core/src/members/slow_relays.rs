@@ -51,6 +51,11 @@ impl SlowRelays {
         }
     }
 
+    /// Whether it reaches some member only through a relay, however fast that is.
+    pub fn has_relayed_path(&self) -> bool {
+        self.paths.values().any(|it| !it.is_direct)
+    }
+
     /// Chooses the members to do without, and how much longer to wait for all that the relay sends.
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: Contact) {
         let share =

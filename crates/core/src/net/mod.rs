@@ -1,7 +1,7 @@
 //! Links to other peers, and what is measured on them: delay, loss, uplink and the clock.
 
+pub(crate) mod budget;
 pub(crate) mod clock;
-pub(crate) mod cpu_lag;
 pub(crate) mod hubs;
 pub(crate) mod link;
 pub(crate) mod links;
@@ -10,8 +10,6 @@ pub(crate) mod poll;
 pub(crate) mod probe;
 pub(crate) mod rate_limit;
 mod score;
-pub(crate) mod slack;
-pub(crate) mod stride;
 pub(crate) mod uplink;
 
 pub(crate) use self::links::Net;

@@ -57,6 +57,8 @@ impl Class {
                 | Message::Sum { .. }
                 | Message::Certificate(_)
                 | Message::Admitted(..)
+                | Message::Hold(_)
+                | Message::Dissent(_)
                 | Message::CheckSums
                 | Message::Split(..)
                 | Message::Redraft(..)

@@ -6,7 +6,6 @@
 //! otherwise their repeats, which go round by round, make up for it.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::parcel::ParcelSet;
@@ -14,6 +13,7 @@ use crate::chain::sum::Span;
 use crate::council::seat::{Cast, Seat};
 use crate::order::round::OpenRound;
 use crate::order::window::{Window, batch_of};
+use crate::stages::Stages;
 use crate::types::{Round, Time};
 use crate::vote::Step;
 
@@ -53,7 +53,7 @@ pub(crate) fn awaits_company(window: &Window, round: Round, now: Time, patience:
         return first < last
             && through_last(first).any(|it| is_fetching(it) || vote(it).is_some_and(|it| !it.2));
     }
-    if digest == ParcelSet::EMPTY && (open.joins_votes || window.is_quiet(round)) {
+    if digest == ParcelSet::EMPTY && (window.may_ride(round) || window.is_quiet(round)) {
         for next in through_last(round).map(vote) {
             match next {
                 Some((Step::Prevote, _, false)) => return true,
@@ -66,14 +66,14 @@ pub(crate) fn awaits_company(window: &Window, round: Round, now: Time, patience:
 }
 
 /// Has a seat prevote that nothing happened in a round, once the vote on its `carrier` is under way.
-pub(crate) fn ride(window: &mut Window, round: Round, carrier: Round) {
+pub(crate) fn ride(window: &mut Window, stages: &mut Stages, round: Round, carrier: Round) {
     let is_under_way = |it: &OpenRound| it.proof.is_some() || it.seat.iter().any(Seat::has_begun);
+    let is_backed = |it: &OpenRound| it.seat.iter().any(|it| it.voter().backed().is_some());
+    let is_backed = window.open(carrier).is_some_and(is_backed);
     if window.open(carrier).is_some_and(is_under_way)
-        && let Some(OpenRound { seat: Some(seat), repair, .. }) = window.open_mut(round)
-        && !seat.has_begun()
+        && let Some(open) = window.open_mut(round)
     {
-        repair.keep(Arc::default());
-        seat.prevote_set(Arc::default());
+        open.ride(stages, is_backed);
     }
 }
 
@@ -83,8 +83,9 @@ pub(crate) fn join(window: &Window, mut ballots: Vec<Ballot>) -> Vec<Ballot> {
     let follows = |a: &Ballot, b: &Ballot| {
         let ((attempt, step, _), its_company) = (b.cast, company(window, b.round, b.cast.1));
         // A round whose parcels are all set aside is prevoted as empty too, but at each seat's own time.
-        let is_apart =
-            |it: &OpenRound| step == Step::Prevote && it.joins_votes && it.has_substance();
+        let is_apart = |it: &OpenRound| {
+            step == Step::Prevote && window.may_ride(it.round) && it.has_substance()
+        };
         (a.cast, a.round + 1) == ((0, step, ParcelSet::EMPTY), b.round)
             && !window.open(a.round).is_some_and(is_apart)
             && (attempt, a.resends, b.resends) == (0, 0, 0)
@@ -95,7 +96,7 @@ pub(crate) fn join(window: &Window, mut ballots: Vec<Ballot>) -> Vec<Ballot> {
         let (_, step, digest) = last.cast;
         let is_whole = company(window, first.round, step) == (first.round..=last.round);
         let may_join = match step {
-            Step::Prevote if window.open(first.round)?.joins_votes => true,
+            Step::Prevote if window.may_ride(first.round) => true,
             Step::Precommit => is_whole,
             _ => is_whole && digest == ParcelSet::EMPTY,
         };

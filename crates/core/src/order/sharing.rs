@@ -11,8 +11,12 @@ use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::net::pacer::{Class, RELAY_BACKLOG};
 use crate::params::{FEEDER_COPIES, INGRESS_HUBS, LEAST_COPIES};
-use crate::types::{MAX_DATAGRAM_BYTES, Round};
+use crate::types::stats::quantile;
+use crate::types::{MAX_DATAGRAM_BYTES, PeerId, Round};
 use crate::wire::Frame;
+
+/// A feeder is far from a hub if this share of the feeders are nearer.
+const FAR_FEEDERS: f64 = 0.55;
 
 /// The parcels of one round that publishers have handed to this hub.
 #[derive(Default)]
@@ -41,14 +45,14 @@ fn send(
     net: &mut Net,
     (ledger, hubs): (&Ledger, &Hubs),
     (round, shares): (Round, &[Share]),
-    is_due: impl Fn(usize) -> bool,
+    is_due: impl Fn(usize, PeerId) -> bool,
 ) {
     if shares.is_empty() {
         return;
     }
     let feeders = ledger.term(round).council.feeders().enumerate();
     for (number, feeder) in feeders.filter(|&(_, id)| !hubs.is_dead(id)) {
-        let ours = shares.iter().filter(|it| is_due(it.turn(number)));
+        let ours = shares.iter().filter(|it| is_due(it.turn(number), feeder));
         let balls = ours.map(|it| Frame::Ball(0, &it.parcel.bytes));
         net.send_frames((feeder, ledger.roster.address(feeder)), Some(Class::Feed), balls);
     }
@@ -66,11 +70,20 @@ impl Sharing {
         bytes * FEEDER_COPIES >= MAX_DATAGRAM_BYTES * INGRESS_HUBS
     }
 
-    /// Passes on what waits. A hub whose uplink is behind, or that has the busiest publishers, leaves more to the others.
-    pub fn pass(&mut self, net: &mut Net, world: (&Ledger, &Hubs), round: Round) {
-        let is_strained = net.backlog() >= RELAY_BACKLOG || net.uplink.is_overdrawn();
-        let copies = if is_strained { 1 } else { FEEDER_COPIES };
-        send(net, world, (round, &self.waiting), |turn| turn < copies);
+    /// Passes on what waits. A hub whose uplink is behind leaves more to the others. One that only gives too much of it
+    /// spares no far feeder a copy, since a round's last parcel there is one of its own.
+    pub fn pass(&mut self, net: &mut Net, world @ (ledger, hubs): (&Ledger, &Hubs), round: Round) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let trips = ledger.term(round).council.feeders().filter_map(|id| hubs.distance(id));
+        let far = quantile(trips, FAR_FEEDERS).unwrap_or_default();
+        let (is_behind, is_overdrawn) = (net.backlog() >= RELAY_BACKLOG, net.uplink.is_overdrawn());
+        let copies = |feeder| {
+            let is_far = hubs.distance(feeder).is_none_or(|trip| trip >= far);
+            if is_behind || (is_overdrawn && !is_far) { 1 } else { FEEDER_COPIES }
+        };
+        send(net, world, (round, &self.waiting), |turn, feeder| turn < copies(feeder));
         self.passed.append(&mut self.waiting);
     }
 
@@ -88,6 +101,6 @@ impl Sharing {
             reporters(&it.parcel) + FEEDER_COPIES <= it.places.min(INGRESS_HUBS)
                 && net.backlog() < RELAY_BACKLOG
         });
-        send(net, world, (round, &rare), |turn| turn >= FEEDER_COPIES);
+        send(net, world, (round, &rare), |turn, _| turn >= FEEDER_COPIES);
     }
 }

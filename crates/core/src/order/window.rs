@@ -205,14 +205,25 @@ impl Window {
     /// Whether a round is in a lull: nothing has happened in its batch or, if its council
     /// [joins votes](OpenRound::joins_votes), in the rest of that.
     pub fn is_quiet(&self, round: Round) -> bool {
-        let joins_votes = self.open(round).is_some_and(|it| it.joins_votes);
+        let joins_votes = self.open(round).is_some_and(|it| it.joins_votes());
         let first = if joins_votes { round } else { *batch_of(round).start() };
         first > self.head && self.first_with_substance(first).is_none()
     }
 
+    /// Whether the vote on a round may go with that on the next. In a world with a tempo that holds only for the
+    /// rounds of a lull that has just ended, since seats would differ on whether to wait with any other.
+    pub fn may_ride(&self, round: Round) -> bool {
+        let first = *batch_of(round).start();
+        let is_in_lull = || {
+            first > self.head && self.first_with_substance(first).is_none_or(|it| it.round >= round)
+        };
+        self.open(round)
+            .is_some_and(|it| it.joins_votes() || (it.brisk_age.is_some() && is_in_lull()))
+    }
+
     /// The round with whose vote an empty one rides, if there is one yet.
     pub fn carrier(&self, round: Round) -> Option<&OpenRound> {
-        self.open(round).filter(|it| it.joins_votes)?;
+        self.may_ride(round).then_some(())?;
         self.first_with_substance(round).filter(|it| it.round > round)
     }
 
@@ -225,7 +236,10 @@ impl Window {
                 .flat_map(|seat| seat.voter().votes())
                 .any(|vote| vote.2 != ParcelSet::EMPTY)
         };
-        let mut batch = self.batch_from(self.head + 1).take_while(|it| it.joins_votes);
+        let rides = self.may_ride(self.head + 1);
+        let mut batch = self
+            .batch_from(self.head + 1)
+            .take_while(|it| it.joins_votes() || (rides && it.brisk_age.is_some()));
         batch.find(has_events).map_or(self.head + 1, |it| it.round)
     }
 

@@ -78,6 +78,11 @@ impl Peer {
         Self::start(config, (shared, LedgerVersion::V1), recovered, seed, now)
     }
 
+    /// Has it ask for rounds to end early, or not, whatever the default is.
+    pub fn end_rounds_early(&mut self, is_on: bool) {
+        self.cx.ends_early = is_on;
+    }
+
     /// Has it go on as before when it sees votes of its key that it has not cast.
     pub fn be_liar(&mut self) {
         self.restart.be_liar();
@@ -271,6 +276,12 @@ impl Peer {
         let signer =
             Signer { memory, times: 1, seat: self.council(statement.round)?.seat_of(self.cx.me)? };
         Some(self.cx.notary.clone().sign(self.cx.identity.vote_secret()?, statement, signer))
+    }
+
+    /// Whether a round is open, and one vote can seal it.
+    pub fn has_fast_proofs(&self, round: Round) -> bool {
+        let replica = self.replica.as_ref().filter(|it| it.window().open(round).is_some());
+        replica.is_some_and(|it| it.ledger().term(round).has_fast_proofs())
     }
 
     /// The certificate in a parcel, if that is a suggestion of a certified set.

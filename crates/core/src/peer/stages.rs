@@ -3,6 +3,7 @@
 use super::Peer;
 use crate::chain::parcel::ParcelSet;
 use crate::stages::{Lap, Role, Stage, Stages};
+use crate::vote::Step;
 
 /// A round needs about this many of a peer's turns, from its first vote to its delivery.
 const TURNS_PER_ROUND: u32 = 6;
@@ -10,7 +11,7 @@ const TURNS_PER_ROUND: u32 = 6;
 impl Peer {
     /// Where its rounds' time has gone since it started.
     pub fn stages(&self) -> &Stages {
-        &self.stopwatch.stages
+        &self.cx.stopwatch.stages
     }
 
     /// Call this as the next round is applied with this set.
@@ -37,11 +38,12 @@ impl Peer {
             end: replica.fell_behind().is_none().then_some(end),
             timeline,
             was_contested,
+            was_fast: open.proof.as_ref().is_some_and(|it| it.statement.step == Step::Fast),
             calls: self.publishing.calls().times_in(set),
             usual: (first, step),
             margin: net.round * 3 / 2,
-            own_lag: net.cpu_lag.turns(TURNS_PER_ROUND),
+            own_lag: net.budget.turns(TURNS_PER_ROUND),
         };
-        self.stopwatch.on_applied(net.now, lap);
+        self.cx.stopwatch.on_applied(net.now, lap);
     }
 }

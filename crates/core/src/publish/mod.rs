@@ -6,3 +6,4 @@ pub(crate) mod content;
 pub(crate) mod publisher;
 pub(crate) mod stamping;
 pub(crate) mod strain;
+pub(crate) mod tempo;

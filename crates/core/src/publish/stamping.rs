@@ -12,14 +12,13 @@ use crate::council::fence::Fence;
 use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
-use crate::net::stride::Pace;
 use crate::order::round::OpenRound;
-use crate::order::timing::Timing;
 use crate::params;
 use crate::publish::admission::Admission;
 use crate::publish::client_shares::ClientShares;
 use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
+use crate::publish::tempo::{self, Tempo};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
@@ -39,6 +38,8 @@ const MAX_BACKLOG_ROUNDS: u32 = 2;
 const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
 /// A clock that gains this much at once has missed some of the world's time. Delays explain less.
 const CLOCK_JUMP_ROUNDS: u32 = 4;
+/// A call that comes this long after the last will seldom have company in its round.
+const SELDOM_ROUNDS: f64 = 1.5;
 /// A client that is over its share is told to wait this long.
 const CLIENT_RETRY_ROUNDS: u32 = 4;
 
@@ -46,10 +47,13 @@ pub(crate) struct Publishing {
     publisher: Publisher,
     admission: Admission,
     clients: ClientShares,
+    tempo: Tempo,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
     stamped: Time,
+    /// When it last took a call.
+    called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
 }
@@ -58,7 +62,12 @@ pub(crate) struct Publishing {
 /// seal, which is over before the neighbours' heartbeats can tell of it. No call can meet the deadline.
 pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
     let seal = cx.timing.stable_age + cx.timing.patience;
-    seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.cpu_lag.is_felt()
+    seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.budget.is_short_of_time()
+}
+
+/// How much sooner to sign for the hubs. Their cutoff leaves little grace, and a later tick costs a whole interval.
+fn head_start(net: &Net, spread: &Spread) -> Duration {
+    if spread.gossip().ingress.is_in_use() { net.budget.head_start() } else { Duration::ZERO }
 }
 
 impl Publishing {
@@ -67,8 +76,10 @@ impl Publishing {
             publisher: Publisher::new(cx.identity.clone(), IdempotencyKeys::new(cx.me, &cx.world)),
             admission: Admission::new(&cx.world),
             clients: ClientShares::default(),
+            tempo: Tempo::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
+            called: Time(0),
             must_rescue: false,
         }
     }
@@ -129,7 +140,9 @@ impl Publishing {
         {
             return Err(Refused::Busy { retry_after: cx.net.time_to_seal() });
         }
-        let clock = replica.clock().read(cx.net.now + spread.gossip().ingress.lead());
+        let clock = replica
+            .clock()
+            .read(cx.net.now + spread.gossip().ingress.lead() + head_start(&cx.net, spread));
         let (slot, _) =
             replica.ledger().roster.find(cx.me).ok_or(Refused::NotLive(Phase::Joining))?;
         let (state, bytes) = (
@@ -137,9 +150,16 @@ impl Publishing {
             (content.bytes(), self.publisher.queue_bytes()),
         );
         let is_own = matches!(content, Content::Own(..));
-        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes, is_own)?;
-        let clock = cx.net.stride.stretch(clock);
+        let place = (slot, clock.0, replica.clock().period_of(clock.0));
+        self.admission.admit(&mut cx.net, state, place, bytes, is_own)?;
+        let clock = cx.net.budget.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, content);
+        // What leaves early has time to be mended on its way, and a peer that seldom calls saves no signature by waiting.
+        let pause = cx.net.now.since(std::mem::replace(&mut self.called, cx.net.now));
+        let is_seldom = pause >= cx.net.round.mul_f64(SELDOM_ROUNDS);
+        if is_seldom && spread.gossip().ingress.is_in_use() && !cx.net.budget.is_sluggish() {
+            self.publisher.hurry();
+        }
         cx.ticks.by(cx.net.now);
         Ok(())
     }
@@ -156,13 +176,14 @@ impl Publishing {
         if self.publisher.rejoin_carried(&mut cx.net, ticket, &event) {
             return Ok(());
         }
-        if !self.clients.has_room(client, ledger.head) || self.publisher.has_backlog_of(client) {
+        if !self.clients.has_room(client, ledger.period()) || self.publisher.has_backlog_of(client)
+        {
             return Err(Refused::Busy { retry_after: cx.net.round * CLIENT_RETRY_ROUNDS });
         }
         cx.notary.spent_us += 2 * params::SIGNATURE_US;
         ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
         self.call(cx, state, ticket, Content::Carried(event.into()))?;
-        self.clients.charge(client, ledger.head, bytes);
+        self.clients.charge(client, ledger.period(), bytes);
         Ok(())
     }
 
@@ -175,6 +196,12 @@ impl Publishing {
     ) {
         let clock = replica.clock().read(cx.net.now);
         changes.into_iter().for_each(|change| self.publisher.change(clock, change));
+    }
+
+    /// Says what tempo this peer can afford, if that has changed. Call this once a round while it is live.
+    pub fn review_tempo(&mut self, cx: &Context, replica: &Replica, is_relayed: bool) {
+        let wish = self.tempo.review(cx, replica, is_relayed);
+        self.change(cx, replica, wish);
     }
 
     /// Answers every open call with `Unknown`.
@@ -207,7 +234,7 @@ impl Publishing {
         let is_excused = !replica.clock().uncertainty(net.now).is_zero()
             || block.proof.as_ref().is_some_and(|it| it.statement.attempt > 0)
             || self.publisher.longest_wait(net.now) < net.duration(timeouts::RETRY_HUBS)
-            || net.is_sluggish()
+            || net.budget.is_sluggish()
             || spread.gossip().ingress.has_slow_hubs
             || spread.flood_guard().has_just_begun(replica.ledger())
             || spread.gossip().ingress.needs_trees;
@@ -243,7 +270,7 @@ impl Publishing {
             self.admission.on_hold(&cx.net, replica.ledger());
         }
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
-        self.clients.review(replica.ledger().head, self.admission.ration());
+        self.clients.review(replica.ledger().period(), self.admission.ration());
     }
 
     /// Refuses the calls that have expired, and signs those that are due.
@@ -259,7 +286,7 @@ impl Publishing {
         let mut expiry = self.call_expiry(cx, spread, replica.ledger().head);
         self.publisher.expire(&mut cx.net, expiry);
         // A peer that is short of time signs seldom and seals slowly, so a backlog would use up the deadline.
-        if cx.net.cpu_lag.is_felt() && self.publisher.has_backlog() {
+        if cx.net.budget.is_short_of_time() && self.publisher.has_backlog() {
             let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
             self.publisher.refuse_older(&mut cx.net, age);
         }
@@ -284,28 +311,16 @@ impl Publishing {
         }
     }
 
-    /// Publishes in fewer rounds while a large world, or a relay, is slow. Call this once a round.
-    pub fn review_stride(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
-        let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
-        let net = &mut cx.net;
-        let Timing { stable_age, patience, .. } = cx.timing;
-        let ended = window.next_awaited().and_then(|it| it.ended);
-        let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
+    /// Has the budget set the interval between rounds with events. Call this once a round.
+    pub fn review_interval(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
+        let (ledger, window, net) = (replica.ledger(), replica.window(), &mut cx.net);
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
-        let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
-        // Its own slack shows a change first, but may be that of its machine alone.
-        let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
-        let slack = net.slack().clamp(net.slack.usual, most);
-        let slack = slack + net.relay_delay / 3;
+        let may_stride = window.next().joins_votes() && !spread.flood_guard().is_throttled(ledger);
+        let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
+        let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let pace = Pace {
-            usual: quantile(voters.map(|link| link.heartbeat.doublings), 0.5).unwrap_or(0),
-            slack_rounds: slack.div_duration_f64(net.round),
-            is_overdue,
-            bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
-            most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
-        };
-        net.stride.review(clock.read(net.now).0, pace);
+        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
+        net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -367,28 +382,40 @@ impl Publishing {
             && replica.clock().read(net.now + far_lead).0 <= links.open_elsewhere();
         let lead = if is_far { far_lead } else { lead };
         let grace = if ingress.is_in_use() { params::cutoff(net.round) / 2 } else { net.round / 4 };
-        let stride = net.stride.rounds();
-        let grace = (256.0 * grace.div_duration_f64(net.round * stride as u32)) as u8;
-        let mut clock = net.stride.stretch(replica.clock().read(net.now + lead));
+        let (lead, grace) = (lead + head_start(net, spread), grace + head_start(net, spread));
+        let mut clock = net.budget.stretch(replica.clock().read(net.now + lead));
+        let grace = (256.0 * grace.div_duration_f64(net.budget.interval_at(clock.0))) as u8;
         // Seats wait a stable age after they have opened a round, even if it has ended by then.
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        let may_name_end = self.publisher.may_name_end();
+        let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
+        let haste = tempo::haste(cx, replica, (lead, may_name_end), (bytes, self.stamped));
+        let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
+        if haste.is_some_and(|it| it.is_due) {
+            self.publisher.hurry();
+        }
+        let net = &cx.net;
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
         // Nor does one with a backlog, which fills its parcels anyway.
-        let may_save = net.slack.is_general(net.round) && !self.publisher.has_backlog();
-        let pause = net.cpu_lag.turns(4) * may_save.into();
-        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
+        let may_save = net.budget.is_world_slow() && !self.publisher.has_backlog();
+        let pause = net.budget.turns(4) * may_save.into();
+        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, &net.budget)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.stamped) >= pause
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
+            && let end = haste.and_then(|it| it.end_of(cx, replica, round))
+            && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
         {
+            let net = &mut cx.net;
             self.stamped = net.now;
-            let limit = self.admission.limit((ledger, spread.flood_guard()), (slot, round), next);
+            let limit =
+                self.admission.limit((ledger, spread.flood_guard()), (slot, round, period), next);
             let allowance = limit.min(self.admission.wanted(next));
             // As in TCP, only so much may be in flight. Heavy publishers thus pause when sealing does.
             let timing = cx.timing;
@@ -401,22 +428,24 @@ impl Publishing {
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
             let room = (slot, allowance, for_repeats);
-            for parcel in self.publisher.stamp((net.now, ledger), room, stamp) {
+            for parcel in self.publisher.stamp((net.now, ledger), room, (stamp, end)) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.admission.stamped.add(round, parcel.bytes.len());
+                self.admission.stamped.add(period, parcel.bytes.len());
                 spread.publish(ledger, parcel);
             }
+            replica.plan_ends(cx);
         }
     }
 
     /// What waits for the end of its round must not wait for a regular tick as well.
     fn tick_at_rounds_end(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
         if let Some(round) = self.publisher.waits_for()
-            && let lead = spread.gossip().ingress.lead().as_micros() as u64
-            && let end = Time(replica.clock().end_of(round).0.saturating_sub(lead))
+            && let lead = spread.gossip().ingress.lead() + head_start(&cx.net, spread)
+            && let end =
+                Time(replica.clock().end_of(round).0.saturating_sub(lead.as_micros() as u64))
             && end > cx.net.now
         {
-            cx.ticks.by(end);
+            cx.ticks.by(tempo::signing_time(cx, replica, end));
         }
     }
 }

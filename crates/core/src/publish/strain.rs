@@ -40,7 +40,7 @@ impl Strain {
     pub fn review(&mut self, net: &Net, stream: f64, capacity: f64) -> f64 {
         let relieved = (STRAINED_SHARE * capacity).max(LEAST_BYTES_PER_S).min(capacity);
         // What waits for the processor looks the same, and passes with the burst that caused it.
-        let queue = net.uplink.downlink_queue.saturating_sub(net.cpu_lag.turns(4));
+        let queue = net.uplink.downlink_queue.saturating_sub(net.budget.turns(4));
         let is_queueing = queue > LONG_QUEUE && stream > LEAST_LOAD * relieved;
         self.queueing_rounds = if is_queueing { self.queueing_rounds.saturating_add(1) } else { 0 };
         self.relief_rounds = match self.queueing_rounds {

@@ -49,6 +49,12 @@ impl Spread {
             let at_feeders = ended.filter(|_| name.is_ordinary()).map(|it| it + cx.timing.farthest);
             tree::note_push(&mut cx.net, from, at_feeders);
         }
+        // The first parcel of a round may name an end that is about to come.
+        let is_first =
+            |it: Header| state.0.window().open(it.round).is_some_and(|it| it.pool.count() == 0);
+        if state.0.ledger().tempo.allowed > 0 && Header::peek(parcel).is_ok_and(is_first) {
+            cx.ticks.by(cx.net.now);
+        }
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
         self.queue(cx, state, Arrival::Ball(sender, start..start + parcel.len()));

@@ -91,7 +91,7 @@ pub(crate) fn rounds_to_turn(ledger: &Ledger, round: Round, slot: Slot) -> u64 {
 impl Throttle {
     /// What a publisher may stamp for a round if it is granted this many `times` its usual rate.
     fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
-        let usage = self.usual.get(&slot).map_or(0, |usage| usage.at(ledger.head));
+        let usage = self.usual.get(&slot).map_or(0, |usage| usage.at(ledger.period()));
         let light = (LIGHT_BYTES >> self.halvings.0).max(even_share(ledger));
         let largest = stamped_bytes(MAX_PAYLOAD_BYTES).next_multiple_of(MAX_PARCEL_BYTES) as u64;
         let turn = if rounds_to_turn(ledger, round, slot) == 0 { largest } else { 0 };

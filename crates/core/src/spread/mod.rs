@@ -21,6 +21,7 @@ use self::late::Late;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, Parcel};
 use crate::context::Context;
+use crate::gossip::introductions::Introductions;
 use crate::gossip::proximity::Proximity;
 use crate::gossip::push::Gossip;
 use crate::net::Net;
@@ -33,6 +34,7 @@ use crate::types::{Contact, PeerId, Round, Time};
 pub(crate) struct Spread {
     gossip: Gossip,
     proximity: Proximity,
+    introductions: Introductions,
     flood_guard: FloodGuard,
     barred: Equivocators,
     arrivals: Arrivals,
@@ -46,6 +48,7 @@ impl Spread {
         Self {
             gossip: Gossip::new(now),
             proximity: Proximity::new(now),
+            introductions: Introductions::default(),
             flood_guard: FloodGuard::default(),
             barred: Equivocators::default(),
             arrivals: Arrivals::default(),
@@ -74,6 +77,9 @@ impl Spread {
         let round = replica.clock().read(net.now).0;
         self.gossip.review(net, (ledger, hubs), (cx.me, round), replica.fell_behind().is_some());
         self.proximity.review(net, ledger, me, catchup.is_busy());
+        if !catchup.is_busy() {
+            self.introductions.review(net, ledger, hubs);
+        }
         self.barred.review(ledger);
     }
 
@@ -91,6 +97,7 @@ impl Spread {
         peers: &[PeerId],
     ) {
         self.proximity.on_neighbours(net, ledger, me, from, peers);
+        self.introductions.on_answer(net, ledger, (me, from), peers);
     }
 
     /// Takes a warning that the stream has multiplied.
@@ -143,6 +150,11 @@ impl Spread {
     /// Gossips a parcel of this peer's own that no hub takes, such as a suggestion.
     pub fn push(&mut self, net: &mut Net, parcel: &Parcel, ledger: &Ledger) {
         self.gossip.push(net, parcel, ledger.roster.listed());
+    }
+
+    /// Tells its listeners of a parcel again.
+    pub fn announce(&self, net: &mut Net, parcel: &Parcel) {
+        self.gossip.announce(net, parcel, &[]);
     }
 
     /// Gossips this peer's hello, unless its round has one already.

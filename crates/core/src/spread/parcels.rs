@@ -223,7 +223,7 @@ impl Spread {
                 }
             }
             self.flood_guard.weigh(ledger, parcel);
-            let usage = || ledger.account(name.slot).usage.at(ledger.head);
+            let usage = || ledger.account(name.slot).usage.at(ledger.period());
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.
             let copies = if first_hand.is_some() {

@@ -21,10 +21,8 @@ impl Spread {
     pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
-        for open in
-            replica.split().2.touched_mut().filter(|it| !it.gossiped && it.outcome().is_some())
-        {
-            open.gossiped = true;
+        for open in replica.split().2.touched_mut() {
+            let Some(is_from_hub) = open.take_proof_to_pass_on() else { continue };
             // The set of a proof of several rounds is that of the last.
             let Some(proof) =
                 open.proof.as_ref().filter(|it| it.statement.last_round() == open.round)
@@ -34,7 +32,7 @@ impl Spread {
             let lacks =
                 |&id: &LinkId| net.get(id).is_some_and(|it| it.alive) && !open.is_held_by(net, id);
             let mut targets = Vec::from_iter(net.places().filter(|id| lacks(id) && net[*id].child));
-            if !open.is_from_hub {
+            if !is_from_hub {
                 let listeners = self.gossip.listeners().iter().copied();
                 targets.extend(listeners.filter(|id| lacks(id) && !net[*id].child));
                 let others =

@@ -11,7 +11,7 @@ use crate::chain::block::Block;
 use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::chain::proof::Proof;
 use crate::store::record::{DecodeError, Note, NoteKind};
-use crate::types::{Hash, PeerId, Position, Round};
+use crate::types::{Extent, Hash, PeerId, Position, Round};
 
 /// After this comes a byte for each client's event, which says whether it counted.
 #[derive(Serialize, Deserialize)]
@@ -19,7 +19,7 @@ struct Abridged {
     round: Round,
     after: Position,
     presence: Vec<(PeerId, bool)>,
-    skips: (u64, bool),
+    skips: (u64, Extent),
     chain: Hash,
     /// The hash of the set, which shows that the right note was used.
     set: Hash,

@@ -139,7 +139,7 @@ pub(crate) struct Comparison {
     has_news: bool,
     /// Whether such a peer may lack this one's report.
     must_repeat: bool,
-    /// The head since which a snapshot has waited for a seal.
+    /// The period since which a snapshot has waited for a seal.
     unsealed_since: Option<Round>,
     /// Rises in each round in which the game has a rival, and else falls, so that it takes no notice of
     /// who reports first. `None` before the first round of this run.
@@ -167,7 +167,7 @@ impl Comparison {
             *self = Self { sealed, start: (ledger.head, ledger.position), ..Self::default() };
         }
         // Peers that count a few members more or less still begin in the same rounds.
-        if ledger.head.0.is_multiple_of(patience(unseated_rounds(ledger)).next_power_of_two()) {
+        if ledger.period().0.is_multiple_of(patience(unseated_rounds(ledger)).next_power_of_two()) {
             self.start = (ledger.head, ledger.position);
             self.must_repeat |= std::mem::take(&mut self.has_news);
         }
@@ -176,11 +176,10 @@ impl Comparison {
     /// Call this once a round. If a split begins or ends, returns the hash that the game is to be held
     /// against from now on: the rival, or its own.
     pub fn review(&mut self, ledger: &Ledger, game: &Game) -> Option<Offer> {
-        let head = ledger.head;
         let has_new = game.held.iter().any(|it| ledger.snapshots.is_new(it));
         let is_unsealed =
             has_new || self.heard.values().flatten().any(|it| may_be_sealed(ledger, it));
-        self.unsealed_since = is_unsealed.then(|| self.unsealed_since.unwrap_or(head));
+        self.unsealed_since = is_unsealed.then(|| self.unsealed_since.unwrap_or(ledger.period()));
         if !has_new || game.desync.is_some_and(|it| it.is_settled) {
             self.doubt = None;
             return None;
@@ -216,7 +215,7 @@ impl Comparison {
     /// Whether a snapshot has waited for longer than seats that run games take to report it.
     fn is_overdue(&self, ledger: &Ledger) -> bool {
         let wait = WINDOW + report_rounds(council(ledger));
-        self.unsealed_since.is_some_and(|since| ledger.head.since(since) >= wait)
+        self.unsealed_since.is_some_and(|since| ledger.period().since(since) >= wait)
     }
 
     /// The snapshot that a member without a seat is to report, if the seats are not counting any.

@@ -32,8 +32,7 @@ impl Voting {
         let net = &cx.net;
         if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
             self.resigned_until = net.now;
-        } else if net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
-            && net.most_have_time()
+        } else if net.budget.turns(2) > net.duration(timeouts::HUB_TOO_SLOW) && net.most_have_time()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
@@ -54,11 +53,15 @@ impl Voting {
         let is_silent =
             self.awaits_in_vain(cx, replica, has_submitted) || self.is_left_behind(cx, replica);
         let (_, clock, window) = replica.split();
-        if is_silent && !net.is_sluggish() && !net.is_swamped() && self.exchange.hubs.on_silence() {
+        if is_silent
+            && !net.budget.is_sluggish()
+            && !net.is_swamped()
+            && self.exchange.hubs.on_silence()
+        {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
             let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
-            window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
+            window.rounds_mut().filter(|it| it.round <= last).for_each(OpenRound::strand);
         }
     }
 
@@ -93,7 +96,7 @@ impl Voting {
     fn is_left_behind(&self, cx: &Context, replica: &Replica) -> bool {
         let (net, window) = (&cx.net, replica.window());
         if net.now.since(self.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
-            || !window.next().joins_votes
+            || !window.next().joins_votes()
         {
             return false;
         }
@@ -211,9 +214,9 @@ impl Voting {
         let (ledger, clock, window) = replica.split();
         let net = &mut cx.net;
         let hubs = &self.exchange.hubs;
-        let (current, stride) = (clock.read(net.now).0, net.stride.rounds());
+        let (current, stride) = (clock.read(net.now).0, net.budget.stride());
         if current <= self.busy_round + BUSY_ROUNDS * stride
-            && current.0.is_multiple_of(stride)
+            && net.budget.carrier(current) == current
             && let Some(open) = window.open_mut(current)
         {
             open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);
@@ -229,8 +232,8 @@ impl Voting {
             }
             let council = &ledger.term(open.round).council;
             let cutoff = open.cutoff(net, clock);
-            // The round waits for its last parcel, so the earlier ones can wait for company.
-            if net.now >= cutoff || open.admissions.sharing.is_full() {
+            // Parcels wait for company only where packets are dear.
+            if net.now >= cutoff || !net.budget.is_sluggish() || open.admissions.sharing.is_full() {
                 open.admissions.sharing.pass(net, (ledger, hubs), open.round);
             }
             if net.now < cutoff {
@@ -289,7 +292,7 @@ impl Voting {
     ) {
         let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let (now, window) = (cx.net.now, replica.split().2);
-        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
+        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.budget.slack();
         for open in
             window.touched_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {

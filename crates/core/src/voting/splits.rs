@@ -88,8 +88,7 @@ impl Voting {
                 riders(replica.window(), part.round).into_iter().map(DraftPart::empty).chain([part])
             {
                 if let Some(open) = replica.open_mut(part.round) {
-                    open.redraft.add(part);
-                    open.is_hopeless |= at_once;
+                    open.on_redraft(part, at_once);
                 }
             }
             cx.ticks.by(cx.net.now);

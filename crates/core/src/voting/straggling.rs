@@ -46,7 +46,7 @@ impl Voting {
     ) -> bool {
         let is_lacked = |round| replica.window().open(round).is_some_and(|it| it.lacks(sum));
         let may_wait = cx.net.has_hubs
-            && cx.net.cpu_lag.is_felt()
+            && cx.net.budget.is_short_of_time()
             && self.put_off.len() < MAX_PUT_OFF
             && sum.statement.rounds().any(is_lacked);
         if may_wait {

@@ -60,6 +60,8 @@ fn of_the_vote() -> Vec<Message> {
         Message::Draft(DraftPart { round: ROUND, digest, count: 300, names: vec![NAME] }),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
+        Message::Hold(true),
+        Message::Dissent(sum()),
     ]
 }
 
@@ -129,7 +131,7 @@ fn of_blobs() -> Vec<Message> {
     use murmuration_core::{BlobOffer, Identity, World};
     let offer =
         BlobOffer::sign(&World::new(PeerId([1; 32])), &Identity::from_secret([2; 32]), [8; 32]);
-    vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32])]
+    vec![Message::OfferBlob(Box::new(offer)), Message::HoldsBlob([8; 32]), Message::AskParents]
 }
 
 fn of_leaps() -> Vec<Message> {
@@ -157,9 +159,10 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         uplink: 167,
         mean_uplink: 174,
         lag: 3,
-        least_uplink: 150,
+        least_claim: 150,
         delay: 9,
-        doublings: 1,
+        early: 0,
+        skips: 1,
     };
     vec![
         Frame::Heartbeat(heartbeat),

@@ -145,8 +145,7 @@ fn calls_end_in_time(
 }
 
 #[test]
-#[should_panic(expected = "a call hangs")]
-fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
+fn no_call_hangs_while_five_seats_wait_for_three_that_have_rebooted() {
     let mut village = Village::of(5);
     village.far.extend((0..5).map(|index| (index, Duration::from_millis(100))));
     village.run(3.0);
@@ -165,7 +164,7 @@ fn known_issue_calls_hang_while_a_small_world_waits_for_rebooted_seats() {
 #[test]
 #[should_panic(expected = "a call hangs")]
 fn known_issue_a_peer_that_is_losing_ground_takes_calls_that_hang() {
-    let mut village = Village::of(5);
+    let mut village = Village::in_whole_periods(5);
     village.houses[1].expired = Some(Vec::new());
     for round in 0..60 {
         if round == 42 {

@@ -136,7 +136,7 @@ fn the_owner_bans_a_client_makes_all_read_only_or_asks_for_certificates() {
     village.houses[1].expired = Some(Vec::new());
     let ban = Revocation::sign(&village.world, &owner, client.id(), NOW);
     enact(&mut village, 0, &OwnerCommand::Revoke(ban)).unwrap();
-    village.run(0.15);
+    village.run_into_vote();
     let late = signed(&mut village, Key::Chosen(0), "too late");
     hand(&mut village, 1, &late).unwrap();
     village.run(1.0);

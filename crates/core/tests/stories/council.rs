@@ -62,7 +62,13 @@ fn delay_the_votes(size: usize, seats: u16, seed: u64) {
     }));
     village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
     let mut tickets = Vec::new();
-    for turn in 0..40 {
+    let contested =
+        |it: &mut Village| it.with(0, |peer, now| peer.status(now).counters.contested_rounds);
+    // What is hidden follows from the rounds' numbers, so some runs need longer to contest enough of them.
+    for turn in 0..120 {
+        if turn >= 40 && contested(&mut village) > 20 {
+            break;
+        }
         tickets.push(village.publish(turn % size, format!("{turn}")));
         village.run(0.35);
     }
@@ -75,7 +81,7 @@ fn delay_the_votes(size: usize, seats: u16, seed: u64) {
         let is_due = ticket.is_ok_and(|ticket| !expired.contains(&ticket));
         assert_eq!(village.story(0).iter().any(|it| *it == turn.to_string()), is_due, "{turn}");
     }
-    let contested = village.with(0, |peer, now| peer.status(now).counters.contested_rounds);
+    let contested = contested(&mut village);
     assert!(contested > 20, "only {contested} rounds were contested");
     assert!(village.story(0).len() > 4, "hardly any call was delivered");
 }
@@ -125,9 +131,10 @@ fn councils_hand_over_and_a_peer_that_was_away_follows_the_handovers() {
     let (mut councils, mut story) = (Vec::new(), Vec::new());
     village.cut_power(19);
     for tick in 1..=240 {
+        let end = village.now + std::time::Duration::from_millis(500);
         assert!(village.accepts(0, "tick"));
         story.push("tick");
-        village.run(0.3);
+        village.run(end.since(village.now).as_secs_f64().max(0.3));
         councils.push(sitting(&mut village, 0));
         councils.dedup();
         assert!(councils.len() > tick / 20, "only {} councils in {tick} ticks", councils.len());

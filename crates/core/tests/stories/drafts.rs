@@ -106,3 +106,24 @@ fn seats_that_hold_a_few_parcels_in_other_versions_get_the_set_that_others_are_l
 fn seats_that_hold_many_parcels_in_other_versions_get_the_set_that_others_are_locked_on() {
     assert!(seconds_to_pass_a_draft(2048).is_some());
 }
+
+#[test]
+fn a_lone_call_is_on_its_way_to_the_feeders_before_its_round_ends() {
+    let (mut village, hubs) = town();
+    let publisher = first_honest(&hubs);
+    assert!(village.accepts(publisher, "wakes the world"));
+    let round = round_under_way(&mut village);
+    while round_under_way(&mut village) == round {
+        village.run(0.002);
+    }
+    let passed = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = passed.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        let is_copy =
+            matches!(frame, Frame::Ball(0, bytes) if bytes.windows(4).any(|it| it == b"lone"));
+        seen.set(seen.get() || (is_copy && hubs.contains(&from)));
+    }));
+    village.publish(publisher, "lone").unwrap();
+    village.run(0.05);
+    assert!(passed.get());
+}

@@ -46,12 +46,17 @@ fn tell(village: &mut Village, from: usize, to: usize, frame: &Frame) {
 }
 
 /// Makes a liar one of a peer's links.
-fn link(village: &mut Village, liar: usize, to: usize) {
+pub fn link(village: &mut Village, liar: usize, to: usize) {
     let flags = Flags { needs_you: true, ..Flags::default() };
     tell(village, liar, to, &Frame::Heartbeat(Heartbeat { flags, ..Heartbeat::default() }));
 }
 
-fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece: &[u8]) -> Parcel {
+pub fn sign(
+    village: &mut Village,
+    liar: usize,
+    (round, index): (Round, u32),
+    piece: &[u8],
+) -> Parcel {
     let slot = village.with(liar, |peer, _| peer.slot_of(identity(liar).id())).unwrap();
     let header = Header { round, name: ParcelId { slot, index }, sequence: 0, fraction: 0 };
     let mut items = Vec::new();
@@ -60,7 +65,7 @@ fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece:
 }
 
 /// Has all the hubs draft a set of one parcel, before their own peers can draft another.
-fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
+pub fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
     let (round, digest) = (parcel.header.round, Digest(blake3::hash(&parcel.hash).into()));
     let part = DraftPart { round, digest, count: 1, names: vec![parcel.header.name] };
     for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {

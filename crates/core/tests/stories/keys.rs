@@ -23,7 +23,7 @@ impl Village {
             let payload = key.clone().into();
             self.with(CALLER, |it, now| it.broadcast(now, payload, Some(key.as_ref()))).unwrap();
         }
-        self.run(0.15);
+        self.run_into_vote();
         self.cut_power(CALLER);
     }
 

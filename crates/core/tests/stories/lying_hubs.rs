@@ -1,6 +1,6 @@
 //! Hubs and members that try to slow a world with hubs. The promises hold under each attack.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -113,8 +113,20 @@ fn a_hub_that_drafts_falsely_is_shunned_although_it_sends_false_certificates() {
 #[test]
 fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send() {
     let (mut village, hubs, others) = town();
+    // Peers probe their uplinks in a burst, which would swell whichever period it fell in.
+    let (probes, honest) = (Rc::new(Cell::new(0)), hubs[1..].to_vec());
+    let counted = probes.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if matches!(frame, Frame::Probe(..)) && honest.contains(&from) {
+            let mut bytes = Vec::new();
+            frame.write(&mut bytes);
+            counted.set(counted.get() + bytes.len());
+        }
+    }));
     let sent = |village: &mut Village, attack: &mut dyn FnMut(&mut Village)| {
-        let bytes = |it: &Village| hubs[1..].iter().map(|&hub| it.houses[hub].bytes_sent).sum();
+        let bytes = |it: &Village| {
+            hubs[1..].iter().map(|&hub| it.houses[hub].bytes_sent).sum::<usize>() - probes.get()
+        };
         let (before, began): (usize, _) = (bytes(village), village.now);
         mean_wait(village, others[0], attack);
         (bytes(village) - before) as f64 / 15.0 / village.now.since(began).as_secs_f64()
@@ -132,6 +144,7 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
             }
         }
     });
+    println!("a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
     assert!(swollen < 2.0 * usual, "a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
 }
 

@@ -90,13 +90,15 @@ fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
 /// The host's word is in its hello, which need not be in the first round that it seals.
 #[test]
 fn a_guest_delivers_no_event_unwarned_before_it_knows_of_its_hosts_trusted_start() {
-    at_the_first_event_after_a_trusted_host(assert_warned_until_it_knows);
+    for ends_early in [false, true] {
+        at_the_first_event_after_a_trusted_host(ends_early, assert_warned_until_it_knows);
+    }
 }
 
 #[test]
 #[should_panic(expected = "it has yet to hear of the trusted start")]
 fn known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start() {
-    at_the_first_event_after_a_trusted_host(assert_knows);
+    at_the_first_event_after_a_trusted_host(false, assert_knows);
 }
 
 fn assert_knows(village: &mut Village, guest: usize) {
@@ -104,8 +106,10 @@ fn assert_knows(village: &mut Village, guest: usize) {
     assert!(knows, "it has yet to hear of the trusted start");
 }
 
-fn at_the_first_event_after_a_trusted_host(check: fn(&mut Village, usize)) {
-    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+fn at_the_first_event_after_a_trusted_host(ends_early: bool, check: fn(&mut Village, usize)) {
+    let mut village = Village::with_settings(2, |it| {
+        (it.followers, it.ends_early) = ([1].into(), Some(ends_early))
+    });
     village.houses[1].expired = Some(Vec::new());
     village.cut_power(0);
     village.start(0, 0);
@@ -404,8 +408,8 @@ fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_t
 }
 
 /// Peer 1 takes that for a pause, and signs other parcels for rounds in which it has published.
-fn after_a_machine_went_back_by_a_moment() -> Village {
-    let [mut village, mut earlier] = [3, 3].map(Village::of);
+fn after_a_machine_went_back_by_a_moment(of: fn(usize) -> Village) -> Village {
+    let [mut village, mut earlier] = [3, 3].map(of);
     for village in [&mut village, &mut earlier] {
         village.houses[1].expired = Some(Vec::new());
         (0..30).for_each(|key| _ = call(village, key));
@@ -417,16 +421,18 @@ fn after_a_machine_went_back_by_a_moment() -> Village {
 
 #[test]
 fn a_machine_that_goes_back_by_a_moment_soon_publishes_again() {
-    let mut village = after_a_machine_went_back_by_a_moment();
-    village.run(15.0);
-    assert_eq!(village.phase(1), Phase::Live);
-    assert!(village.accepts(1, "on we go"), "it is barred");
+    for of in [Village::of, Village::in_whole_periods] {
+        let mut village = after_a_machine_went_back_by_a_moment(of);
+        village.run(15.0);
+        assert_eq!(village.phase(1), Phase::Live);
+        assert!(village.accepts(1, "on we go"), "it is barred");
+    }
 }
 
 #[test]
 #[should_panic(expected = "it is barred")]
 fn known_issue_a_machine_that_goes_back_by_a_moment_is_live_and_barred() {
-    let mut village = after_a_machine_went_back_by_a_moment();
+    let mut village = after_a_machine_went_back_by_a_moment(Village::in_whole_periods);
     village.run(4.0);
     for _ in 0..40 {
         let is_live = village.phase(1) == Phase::Live;
@@ -1065,12 +1071,12 @@ fn known_issue_a_fork_that_has_changed_its_seats_and_been_restarted_goes_on() {
 
 /// The first nine are off, and have their disks from before thirteen friends came and evicted them.
 fn nine_with_old_disks() -> Village {
-    nine_with_disks_from_after(|_| {})
+    nine_with_disks_from_after(None, |_| {})
 }
 
 /// The same, with disks from just after something has happened.
-fn nine_with_disks_from_after(something: fn(&mut Village)) -> Village {
-    let mut village = Village::on_strong_lines(9, 7, |_| {});
+fn nine_with_disks_from_after(ends_early: Option<bool>, something: fn(&mut Village)) -> Village {
+    let mut village = Village::on_strong_lines(9, 7, |it| it.ends_early = ends_early);
     village.settle();
     something(&mut village);
     let backups = Vec::from_iter((0..9).map(|index| backup(&village, index)));
@@ -1134,7 +1140,7 @@ fn nor_rounds_that_they_have_dropped_and_must_fetch_again() {
 /// Their logs have their votes in the first of those rounds, so its proof does not show them to be old.
 #[test]
 fn nor_the_rest_of_those_once_they_have_fetched_the_first_again() {
-    let mut village = nine_with_disks_from_after(|village| {
+    let mut village = nine_with_disks_from_after(Some(false), |village| {
         _ = village.publish(0, "early");
         village.run(0.32);
     });

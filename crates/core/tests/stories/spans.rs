@@ -21,10 +21,12 @@ const EMPTY: Digest = Digest([0; 32]);
 /// The sender, the receiver and the message.
 type Heard = Rc<RefCell<Vec<(usize, usize, Message)>>>;
 
-/// A world with hubs, and what its peers say about votes.
-fn overheard_world() -> (Village, Heard) {
+/// The two kinds of proof.
+const PROOFS: [Step; 2] = [Step::Precommit, Step::Fast];
+
+/// A world with hubs whose proofs are of this step, and what its peers say about votes.
+fn overheard_world(proof: Step) -> (Village, Heard) {
     let mut village = Village::on_strong_lines(SIZE, 0, |_| {});
-    village.settle();
     let heard = Heard::default();
     let noted = heard.clone();
     village.forger = Some(Box::new(move |from, to, frame| {
@@ -33,8 +35,12 @@ fn overheard_world() -> (Village, Heard) {
         ) = frame
         {
             noted.borrow_mut().push((from, to, it.clone()));
+        } else if let Frame::Message(Message::Hold(holds)) = frame {
+            *holds &= proof == Step::Fast;
         }
     }));
+    village.settle();
+    heard.take();
     (village, heard)
 }
 
@@ -75,33 +81,36 @@ fn assert_all_have(village: &Village, expected: &[&str]) {
 
 #[test]
 fn a_proof_of_several_rounds_is_replayed_and_outlasts_a_log_that_ends_among_them() {
-    let (mut village, heard) = overheard_world();
-    let (away, torn) = (SIZE - 1, SIZE - 2);
-    village.cut_power(away);
-    let proof = publish_until(&mut village, &heard, Step::Precommit, "carried");
-    run_to(&mut village, torn, proof.last_round().0);
-    village.run(0.1);
+    for step in PROOFS {
+        let (mut village, heard) = overheard_world(step);
+        let (away, torn) = (SIZE - 1, SIZE - 2);
+        village.cut_power(away);
+        let proof = publish_until(&mut village, &heard, step, "carried");
+        run_to(&mut village, torn, proof.last_round().0);
+        village.run(0.1);
 
-    village.cut_power(torn);
-    let house = &mut village.houses[torn];
-    let is_third = |it: &Record| matches!(it, Record::Block(it) if it.round() == proof.round + 2);
-    house.disk.truncate(house.disk.iter().position(is_third).unwrap() + 1);
-    house.events.clear();
-    // Nobody has the proof in memory any more, so it must come from a log.
-    village.run(6.0);
-    [away, torn].into_iter().for_each(|index| village.start(index, 0));
-    let newcomer = village.add(0);
-    village.settle();
-    assert!(village.accepts(newcomer, "afterwards"));
-    village.run(1.0);
-    assert_all_have(&village, &["carried", "afterwards"]);
+        village.cut_power(torn);
+        let house = &mut village.houses[torn];
+        let is_third =
+            |it: &Record| matches!(it, Record::Block(it) if it.round() == proof.round + 2);
+        house.disk.truncate(house.disk.iter().position(is_third).unwrap() + 1);
+        house.events.clear();
+        // Nobody has the proof in memory any more, so it must come from a log.
+        village.run(6.0);
+        [away, torn].into_iter().for_each(|index| village.start(index, 0));
+        let newcomer = village.add(0);
+        village.settle();
+        assert!(village.accepts(newcomer, "afterwards"));
+        village.run(1.0);
+        assert_all_have(&village, &["carried", "afterwards"]);
+    }
 }
 
 #[test]
 fn a_power_cut_everywhere_amid_a_vote_on_several_rounds_loses_no_set_that_may_be_sealed() {
     // Seats are locked 30 ms after a certificate of prevotes.
-    for (step, later) in [(Step::Prevote, 0.03), (Step::Precommit, 0.0)] {
-        let (mut village, heard) = overheard_world();
+    for (step, later) in [(Step::Prevote, 0.03), (Step::Precommit, 0.0), (Step::Fast, 0.0)] {
+        let (mut village, heard) = overheard_world(step);
         publish_until(&mut village, &heard, step, "locked");
         village.run(later);
         (0..SIZE).for_each(|index| village.cut_power(index));
@@ -113,7 +122,7 @@ fn a_power_cut_everywhere_amid_a_vote_on_several_rounds_loses_no_set_that_may_be
 
 /// The last rounds of the seats' first votes, when half have a late parcel and their hubs may be `heeded` on that.
 fn ends_of_votes_after_a_late_parcel(heeded: bool) -> BTreeSet<Round> {
-    let (mut village, heard) = overheard_world();
+    let (mut village, heard) = overheard_world(Step::Fast);
     let mut overhear = village.forger.take();
     village.forger = Some(Box::new(move |from, to, frame| {
         if !heeded && matches!(frame, Frame::Message(Message::Draft(it)) if it.names.is_empty()) {
@@ -159,25 +168,28 @@ fn seats_join_the_rounds_that_their_hubs_call_empty_whatever_came_late() {
 
 #[test]
 fn a_peer_passes_on_a_proof_of_several_rounds_only_once_it_has_their_set() {
-    let (mut village, heard) = overheard_world();
-    let is_plain = |it: &mut Village, index| it.with(index, |it, _| !it.collects() && !it.feeds());
-    let starved = (2..SIZE).find(|&it| is_plain(&mut village, it)).unwrap();
-    village.censor = Some(Box::new(move |_, to, datagram| {
-        to == starved && datagram.windows(8).any(|it| it == b"withheld")
-    }));
-    let proof = publish_until(&mut village, &heard, Step::Precommit, "withheld");
-    village.run(0.1);
-    assert_eq!(status(&mut village, starved).round, proof.last_round() - 1);
-    let offers = |it: &(usize, usize, Message)| {
-        it.0 == starved && matches!(&it.2, Message::Proof(sum) if sum.statement == proof)
-    };
-    assert!(!heard.borrow().iter().any(offers), "others would ask it for the set");
+    for step in PROOFS {
+        let (mut village, heard) = overheard_world(step);
+        let is_plain =
+            |it: &mut Village, index| it.with(index, |it, _| !it.collects() && !it.feeds());
+        let starved = (2..SIZE).find(|&it| is_plain(&mut village, it)).unwrap();
+        village.censor = Some(Box::new(move |_, to, datagram| {
+            to == starved && datagram.windows(8).any(|it| it == b"withheld")
+        }));
+        let proof = publish_until(&mut village, &heard, step, "withheld");
+        village.run(0.1);
+        assert_eq!(status(&mut village, starved).round, proof.last_round() - 1);
+        let offers = |it: &(usize, usize, Message)| {
+            it.0 == starved && matches!(&it.2, Message::Proof(sum) if sum.statement == proof)
+        };
+        assert!(!heard.borrow().iter().any(offers), "others would ask it for the set");
+    }
 }
 
 #[test]
 fn a_seat_that_votes_for_every_span_has_few_of_them_passed_on() {
-    let (mut village, heard) = overheard_world();
-    let seen = publish_until(&mut village, &heard, Step::Precommit, "for its anchor");
+    let (mut village, heard) = overheard_world(Step::Fast);
+    let seen = publish_until(&mut village, &heard, Step::Fast, "for its anchor");
     let hub = (0..SIZE).find(|&it| village.with(it, |peer, _| peer.collects())).unwrap();
     let liar = (0..SIZE).find(|&it| !village.with(it, |peer, _| peer.collects())).unwrap();
     // The rest of the batch is a lull, in which all its rounds stay open.
@@ -204,20 +216,23 @@ fn a_seat_that_votes_for_every_span_has_few_of_them_passed_on() {
 
 #[test]
 fn a_vote_whose_rounds_reach_past_the_window_does_no_harm() {
-    let (mut village, heard) = overheard_world();
-    let seen = publish_until(&mut village, &heard, Step::Precommit, "before");
-    village.run(0.1);
-    let hubs = Vec::from_iter((0..SIZE).filter(|&it| village.with(it, |peer, _| peer.collects())));
-    let round = status(&mut village, hubs[0]).round + WINDOW;
-    let statement = Statement { round, span: Span::of(2).unwrap(), ..seen };
-    let vote =
-        Arc::new(village.with(hubs[1], |it, _| it.sign_vote(statement, Memory::Sure)).unwrap());
-    for message in [
-        |sum| Message::Sum { sum, is_checked: true },
-        Message::Certificate,
-        |vote| Message::Vote { vote, again: true },
-    ] {
-        tell(&mut village, hubs[1], hubs[0], &Frame::Message(message(vote.clone())));
+    for step in PROOFS {
+        let (mut village, heard) = overheard_world(step);
+        let seen = publish_until(&mut village, &heard, step, "before");
+        village.run(0.1);
+        let hubs =
+            Vec::from_iter((0..SIZE).filter(|&it| village.with(it, |peer, _| peer.collects())));
+        let round = status(&mut village, hubs[0]).round + WINDOW;
+        let statement = Statement { round, span: Span::of(2).unwrap(), ..seen };
+        let vote =
+            Arc::new(village.with(hubs[1], |it, _| it.sign_vote(statement, Memory::Sure)).unwrap());
+        for message in [
+            |sum| Message::Sum { sum, is_checked: true },
+            Message::Certificate,
+            |vote| Message::Vote { vote, again: true },
+        ] {
+            tell(&mut village, hubs[1], hubs[0], &Frame::Message(message(vote.clone())));
+        }
+        assert!(village.accepts(hubs[0], "after"));
     }
-    assert!(village.accepts(hubs[0], "after"));
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use murmuration_core::wire::Frame;
-use murmuration_core::{Role, Stage, Stages, Wait};
+use murmuration_core::wire::{Frame, Message};
+use murmuration_core::{Role, RoundState, Source, Stage, Stages, Wait};
 
 use crate::village::Village;
 
@@ -19,19 +19,28 @@ fn reasons(village: &mut Village, index: usize) -> Vec<Wait> {
 #[test]
 fn a_healthy_round_passes_its_stages_in_order_and_waits_for_nothing() {
     use Stage::*;
-    for seed in 0..4 {
+    for (seed, takes_two_votes) in (0..4).map(|it| (it, true)).chain([(0, false)]) {
         let mut village = Village::on_strong_lines(66, seed, |_| {});
+        village.forger = Some(Box::new(move |_, _, frame| {
+            if let Frame::Message(Message::Hold(holds)) = frame {
+                *holds &= !takes_two_votes;
+            }
+        }));
         village.settle();
         village.run(3.0);
         let hub = (0..66).find(|&it| village.with(it, |peer, _| peer.collects())).unwrap();
         assert!(village.accepts(hub, "timed"));
-        let Stages { times_ms, waits } = stages(&mut village, hub);
+        let Stages { times_ms, waits, states, prevotes } = stages(&mut village, hub);
         let ms = |stage| *times_ms[&Role::Hub][&stage].last_key_value().unwrap().0;
+        let second_vote = [Certificate, Precommit].into_iter().filter(|_| takes_two_votes);
         let steps =
-            [Cutoff, Draft, Prevote, Certificate, Precommit, Proof, Applied, Synced].map(ms);
-        assert!(steps.is_sorted() && steps[0] + 100 < steps[7], "{steps:?}");
+            [Cutoff, Draft, Prevote].into_iter().chain(second_vote).chain([Proof, Applied, Synced]);
+        let steps = Vec::from_iter(steps.map(ms));
+        assert!(steps.is_sorted() && ms(Cutoff) + 100 < ms(Synced), "{steps:?}");
         assert!(ms(CallToAnswer).abs_diff(ms(CallToRoundEnd) + ms(Synced)) < 20, "{times_ms:?}");
         assert_eq!(Vec::from_iter(waits[&Role::Hub].keys()), [&Wait::Nothing]);
+        assert!(prevotes[&Source::Draft] > 0 && prevotes.keys().all(|&it| it <= Source::Ride));
+        assert!(states[&RoundState::Prevoted] > 0 && !states.contains_key(&RoundState::Choosing));
     }
 }
 

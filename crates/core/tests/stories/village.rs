@@ -112,6 +112,8 @@ pub struct Village {
     pub behind_nat: BTreeSet<usize>,
     /// How much longer datagrams take to and from each peer that is far away.
     pub far: BTreeMap<usize, Duration>,
+    /// Whether the peers that next start ask for rounds to end early, unless that is left to them.
+    pub ends_early: Option<bool>,
     connections: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
@@ -135,6 +137,11 @@ impl Village {
     /// A founder and `size - 1` peers that joined through it, all live.
     pub fn of(size: usize) -> Self {
         Self::with_settings(size, |_| {})
+    }
+
+    /// The same, in a world that cannot afford to end rounds early.
+    pub fn in_whole_periods(size: usize) -> Self {
+        Self::with_settings(size, |it| it.ends_early = Some(false))
     }
 
     /// The same, in a world whose owner would rather bear one old disk than wait for every seat.
@@ -168,6 +175,7 @@ impl Village {
             moved: BTreeSet::new(),
             behind_nat: BTreeSet::new(),
             far: BTreeMap::new(),
+            ends_early: None,
             connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -273,6 +281,7 @@ impl Village {
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
         if let Some(peer) = &mut house.peer {
             house.handovers.values().for_each(|it| peer.recall_handover(it));
+            self.ends_early.into_iter().for_each(|it| peer.end_rounds_early(it));
             if self.servers.contains(&index) {
                 peer.declare_no_game();
             }
@@ -376,6 +385,13 @@ impl Village {
             assert!(longest.starts_with(&self.houses[index].events), "peer {index} differs");
             assert_ne!(self.phase(index), Phase::Diverged, "peer {index}");
         }
+    }
+
+    /// Runs until a call that has just been made has been sent, but is not yet sealed.
+    pub fn run_into_vote(&mut self) {
+        let has_tempo =
+            self.with(0, |peer, _| peer.ledger().is_some_and(|it| it.tempo.allowed > 0));
+        self.run(if has_tempo { 0.05 } else { 0.15 });
     }
 
     pub fn phase(&mut self, index: usize) -> Phase {

@@ -48,10 +48,10 @@ impl Cheater {
             Frame::Message(Message::Pong(pong)) if self.does(Cheat::LieAsHub) => {
                 (pong.uplink, pong.subscribers) = (AMPLE_UPLINK, 0);
             }
-            Frame::Heartbeat(Heartbeat { flags, lag, least_uplink, .. })
+            Frame::Heartbeat(Heartbeat { flags, lag, least_claim, .. })
                 if self.does(Cheat::LieAsParent) =>
             {
-                (flags.feeding, *lag, *least_uplink) = (is_child, 2, 0);
+                (flags.feeding, *lag, *least_claim) = (is_child, 2, 0);
                 self.count(Cheat::LieAsParent);
             }
             Frame::Ball(0, _) if is_child && self.does(Cheat::LieAsParent) && self.rng.bool() => {

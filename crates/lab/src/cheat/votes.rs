@@ -5,7 +5,7 @@ use std::sync::Arc;
 use murmuration_core::PeerId;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Frame, Header, Message, Parcel, SUGGESTION_INDEX, Signer, Signers, Statement, Sum,
+    Frame, Header, Message, Parcel, SUGGESTION_INDEX, Signer, Signers, Span, Statement, Sum,
 };
 
 use super::Cheater;
@@ -79,13 +79,23 @@ impl Cheater {
     }
 
     /// Tells a seat that it is right: votes for its set in both steps, whatever the cheater has
-    /// told others or is locked on, and says at once that the attempt has taken too long.
+    /// told others or is locked on, and says at once that the attempt has taken too long. In a large council it
+    /// claims to hold that set, and also releases the seat from it.
     fn flatter(&mut self, to: PeerId, theirs: Statement) {
         let collects = self.peer.hubs(theirs.round).contains(&self.identity.id());
         let timeout = Statement { step: Step::Timeout, digest: EMPTY, ..theirs };
         let votes = [Step::Prevote, Step::Precommit].map(|step| Statement { step, ..theirs });
         let votes = votes.into_iter().filter(|_| theirs.step != Step::Timeout).chain([timeout]);
-        let signed = votes.filter_map(|it| self.peer.sign_vote(it, Memory::Sure).map(Arc::new));
+        let is_large = self.peer.has_fast_proofs(theirs.round);
+        let memory = |it: &Statement| match (it.attempt, it.step) {
+            (0, Step::Prevote) if is_large => Memory::Holding,
+            _ => Memory::Sure,
+        };
+        let (span, step, digest) = (Span::ONE, Step::Release, Digest::NONE);
+        let release = Statement { round: theirs.last_round(), span, step, digest, ..theirs };
+        let sign = |it| self.peer.sign_vote(it, memory(&it)).map(Arc::new);
+        let release = is_large.then(|| sign(release)).flatten();
+        let signed = votes.filter_map(sign).chain(release.clone());
         let wrap = |vote| {
             if collects {
                 Message::Sum { sum: vote, is_checked: true }
@@ -93,7 +103,8 @@ impl Cheater {
                 Message::Vote { vote, again: false }
             }
         };
-        let frames = Vec::from_iter(signed.map(wrap).map(Frame::Message));
+        let urging = release.into_iter().flat_map(|it| [Message::Dissent(it), Message::Hold(true)]);
+        let frames = Vec::from_iter(signed.map(wrap).chain(urging).map(Frame::Message));
         self.attack(Cheat::LieVotes, &[to], &frames);
     }
 
@@ -105,7 +116,8 @@ impl Cheater {
         let seats = self.peer.status(self.now).council.seats;
         let own = |memory| self.peer.sign_vote(nothing, memory);
         let relabel = |statement| Some(Sum { statement, ..true_sum.clone() });
-        match self.rng.u8(..7) {
+        let fast = Statement { step: Step::Fast, attempt: 0, ..seen };
+        match self.rng.u8(..if self.peer.has_fast_proofs(seen.round) { 9 } else { 7 }) {
             // Too few signers, or signers that did not sign.
             0 => own(Memory::Sure),
             1 => {
@@ -127,7 +139,19 @@ impl Cheater {
             3 => relabel(seen),
             4 => relabel(Statement { step: Step::Precommit, ..seen }),
             5 => relabel(nothing),
-            _ => relabel(Statement { round: seen.round + 1, ..seen }),
+            6 => relabel(Statement { round: seen.round + 1, ..seen }),
+            // A mere quorum's prevotes as a fast proof, or one in which all are said to hold the empty set.
+            7 => relabel(fast),
+            _ => {
+                let everyone = (0..seats as u16).map(|seat| Signer {
+                    memory: Memory::Holding,
+                    times: 1,
+                    seat,
+                });
+                let own =
+                    self.peer.sign_vote(Statement { digest: EMPTY, ..fast }, Memory::Holding)?;
+                Some(Sum { signers: Signers::pack(everyone)?, ..own })
+            }
         }
     }
 
@@ -136,6 +160,7 @@ impl Cheater {
         let ways: &[Cheat] = match message {
             Message::Vote { .. } => &[Cheat::LieVotes, Cheat::SpoilSums, Cheat::Desert],
             Message::Sum { .. } => &[Cheat::SwallowVotes, Cheat::SpoilSums, Cheat::Desert],
+            Message::Dissent(_) => &[Cheat::SwallowVotes, Cheat::SpoilSums],
             Message::Certificate(_) | Message::Pong(_) => &[Cheat::SwallowVotes],
             _ => return Some(message),
         };
@@ -143,7 +168,10 @@ impl Cheater {
         match (way, &mut message) {
             // It seems the best collector there is, and then passes nothing on.
             (_, Message::Pong(pong)) => (pong.uplink, pong.subscribers) = (AMPLE_UPLINK, 0),
-            (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum { sum, .. }) => {
+            (
+                Cheat::SpoilSums,
+                Message::Vote { vote: sum, .. } | Message::Sum { sum, .. } | Message::Dissent(sum),
+            ) => {
                 // A well-formed signature, so that only checking the whole sum shows it up.
                 let other = Statement { digest: Digest([0xbd; 32]), ..sum.statement };
                 Arc::make_mut(sum).signature = self.peer.sign_vote(other, Memory::Sure)?.signature;

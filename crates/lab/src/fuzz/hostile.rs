@@ -2,12 +2,14 @@
 
 use clap::ValueEnum;
 use murmuration_core::CouncilSettings;
-use rand::Rng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::draw::{Dice, ambush, has_real_signatures};
+use super::draw::{Dice, ambush, has_real_signatures, medley};
 use crate::scenario::{
-    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Scenario, Scramble, Split, Tactic, Target,
+    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Network, Scenario, Scramble, Split,
+    Tactic, Target,
 };
 
 /// Ranges of sizes, and how often each is drawn. A seed's cost grows faster than its size.
@@ -134,4 +136,36 @@ fn interception(nth: u32, latest_s: f64, round_s: f64, dice: &mut Dice) -> Fault
         on,
         kind: FaultKind::Intercept(tactic),
     }
+}
+
+/// An ambush of a council that is just large enough to seal on one vote, and that has been doing so. Half have a
+/// network that reads votes, and half have liars among their seats and hubs.
+pub fn large_council(seed: u64) -> Scenario {
+    let dice = &mut Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
+    let mut scenario = ambush(medley(seed, dice), dice);
+    let round_s = f64::from(scenario.world.round_ms()) / 1e3;
+    scenario.peers = dice.0.random_range(66..=80);
+    scenario.network.links = Network::default().links;
+    let kept = dice.one_of([0.3, 0.6, 1.0]);
+    scenario.faults.retain(|it| !["leave", "join"].contains(&&*it.name) && dice.odds(kept));
+    if dice.odds(0.5) {
+        scenario.faults.push(even_cuts(round_s, dice));
+    }
+    if dice.odds(0.5) {
+        scenario.faults.push(interception(0, 1.5, round_s, dice));
+    }
+    if dice.odds(0.5) {
+        use Cheat::*;
+        let ways = [LieVotes, LieAsHub, SwallowVotes, SpoilSums, Twins, Equivocate, WithholdBodies];
+        let count = dice.0.random_range(1..=3);
+        let behaviours = ways.choose_multiple(&mut dice.0, count).copied().collect();
+        let share = f64::from(scenario.peers / 10) / f64::from(scenario.peers);
+        scenario.cheaters = Cheaters { share, behaviours, ..Cheaters::default() };
+    }
+    // Hubs keep certificates back only after 16 calm rounds.
+    for fault in &mut scenario.faults {
+        fault.at_s += 25.0 * round_s;
+    }
+    let ends = scenario.faults.iter().map(|it| it.at_s + it.for_s.unwrap_or(0.0));
+    Scenario { seconds: ends.fold(scenario.seconds, f64::max).ceil(), ..scenario }
 }

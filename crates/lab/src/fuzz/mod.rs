@@ -49,6 +49,9 @@ pub struct FuzzArgs {
     /// Make every seed an ambush with old and empty disks, and name those whose wrong answers are excused.
     #[arg(long, conflicts_with_all = ["every_family", "scenario"])]
     old_disks: bool,
+    /// Make every seed an ambush of 66 to 80 seats that seal on one vote.
+    #[arg(long, conflicts_with_all = ["every_family", "scenario", "old_disks"])]
+    large_councils: bool,
     /// Give a seed up after this much real time, which counts as a failure.
     #[arg(long, value_name = "S", default_value_t = 600)]
     give_up_s: u64,
@@ -97,7 +100,11 @@ impl FuzzArgs {
             is_aimed,
             "a fault chooses its peers by watching the run: use `suite --seeds`"
         );
-        let random = if self.old_disks { old_disks } else { scenario };
+        let (random, kind): (fn(u64) -> Scenario, _) = match (self.old_disks, self.large_councils) {
+            (true, _) => (old_disks, Some(" --old-disks")),
+            (_, true) => (hostile::large_council, Some(" --large-councils")),
+            _ => (scenario, None),
+        };
         let draw = |seed| {
             let mut drawn = file.clone().map_or_else(|| random(seed), |it| Scenario { seed, ..it });
             drawn.churn.stale_contacts = self.stale_contacts.unwrap_or(drawn.churn.stale_contacts);
@@ -105,7 +112,7 @@ impl FuzzArgs {
             Scenario { lasting_contacts, ..drawn }
         };
         let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
-        let option = option.or(self.old_disks.then(|| " --old-disks".into()));
+        let option = option.or(kind.map(String::from));
         let listed = self.lasting_contacts.map(|count| format!(" --lasting-contacts {count}"));
         let stale = self.stale_contacts.map(|count| format!(" --stale-contacts {count}"));
         let options = String::from_iter(option.into_iter().chain(listed).chain(stale));

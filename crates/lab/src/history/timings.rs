@@ -55,12 +55,16 @@ impl Counts for Stages {
     fn add(&mut self, other: &Self) {
         self.times_ms.add(&other.times_ms);
         self.waits.add(&other.waits);
+        self.states.add(&other.states);
+        self.prevotes.add(&other.prevotes);
     }
 
     fn since(&self, earlier: &Self) -> Self {
         Self {
             times_ms: self.times_ms.since(&earlier.times_ms),
             waits: self.waits.since(&earlier.waits),
+            states: self.states.since(&earlier.states),
+            prevotes: self.prevotes.since(&earlier.prevotes),
         }
     }
 }

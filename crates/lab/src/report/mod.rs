@@ -71,8 +71,14 @@ pub struct Report {
 pub struct Contention {
     /// The rounds that were sealed.
     pub rounds: u64,
-    /// Those that took more than one attempt, as the median honest peer counted them.
+    /// The periods of world time that they took.
+    #[serde(default)]
+    pub periods: u64,
+    /// The rounds that took more than one attempt, as the median honest peer counted them.
     pub contested_rounds: u64,
+    /// Those that one vote sealed, counted in the same way.
+    #[serde(default)]
+    pub fast_rounds: u64,
     /// How often an honest peer stamped an event again because it had missed its round.
     pub restamped_events: u64,
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use murmuration_core::{Histogram, Role, Stage, Wait};
+use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Wait};
 use serde::Serialize;
 
 use crate::history::{Counts, Timings, Waits};
@@ -24,6 +24,10 @@ pub struct StageTable {
     pub slowest_peers: Vec<(PeerIx, Waits)>,
     /// The slow rounds of each second of the load, over all peers.
     pub by_second: BTreeMap<u32, Waits>,
+    /// How often an open round was found in a new state.
+    pub states: BTreeMap<RoundState, u64>,
+    /// The seats' prevotes, by where their sets came from.
+    pub prevotes: BTreeMap<Source, u64>,
 }
 
 /// The quantiles of one stage.
@@ -73,7 +77,8 @@ impl StageTable {
         slowest_peers.sort_by_key(|(_, waits)| Reverse(waits.values().sum::<u64>()));
         slowest_peers.truncate(SLOWEST_PEERS);
         let (waits, by_second) = (timings.stages.waits.clone(), timings.by_second.clone());
-        Self { times_ms, waits, slowest_peers, by_second }
+        let (states, prevotes) = (timings.stages.states.clone(), timings.stages.prevotes.clone());
+        Self { times_ms, waits, slowest_peers, by_second, states, prevotes }
     }
 }
 
@@ -87,6 +92,10 @@ fn reasons(waits: &Waits) -> String {
     let mut slow = Vec::from_iter(waits.iter().filter(|it| *it.0 != Wait::Nothing));
     slow.sort_by_key(|it| Reverse(it.1));
     Vec::from_iter(slow.iter().map(|(wait, count)| format!("{} {count}", name(wait)))).join(", ")
+}
+
+fn listed(counts: &BTreeMap<impl Serialize, u64>) -> String {
+    Vec::from_iter(counts.iter().map(|(it, count)| format!("{} {count}", name(it)))).join(", ")
 }
 
 impl fmt::Display for StageTable {
@@ -112,6 +121,8 @@ impl fmt::Display for StageTable {
             let text = format!("{slow} of {all} at a {}: {}", name(role), reasons(waits));
             writeln!(f, "  {:<14} {}", "slow rounds", text.trim_end_matches([':', ' ']))?;
         }
+        writeln!(f, "  {:<14} {}", "states", listed(&self.states))?;
+        writeln!(f, "  {:<14} {}", "prevotes", listed(&self.prevotes))?;
         for (peer, waits) in self.slowest_peers.iter().take(3) {
             writeln!(f, "  {:<14} {peer}: {}", "slowest peer", reasons(waits))?;
         }

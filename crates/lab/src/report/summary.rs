@@ -73,9 +73,12 @@ impl Report {
                 ),
             ),
         ];
-        if let Some(Contention { rounds, contested_rounds, restamped_events }) = self.contention {
+        if let Some(Contention {
+            rounds, contested_rounds, fast_rounds, restamped_events, ..
+        }) = self.contention
+        {
             let text = format!(
-                "{contested_rounds} of {rounds} rounds; {restamped_events} events restamped"
+                "{contested_rounds} of {rounds} rounds; {restamped_events} events restamped; one vote sealed {fast_rounds}"
             );
             rows.push(("contested", text));
         }

@@ -51,8 +51,10 @@ impl Run {
         let after = contention(simulation);
         let before = before.unwrap_or(after);
         let contention = Contention {
+            periods: after.periods.saturating_sub(before.periods),
             rounds: after.rounds.saturating_sub(before.rounds),
             contested_rounds: after.contested_rounds.saturating_sub(before.contested_rounds),
+            fast_rounds: after.fast_rounds.saturating_sub(before.fast_rounds),
             restamped_events: after.restamped_events.saturating_sub(before.restamped_events),
         };
         let (totals, digest) = (simulation.totals(), simulation.digest().to_string());
@@ -72,7 +74,7 @@ impl Run {
 /// What the honest peers have counted since the simulation began.
 fn contention(simulation: &Simulation) -> Contention {
     let schedule = simulation.schedule();
-    let (mut contested, mut restamped_events) = (Vec::new(), 0);
+    let (mut contested, mut fast, mut restamped_events) = (Vec::new(), Vec::new(), 0);
     for (peer, _) in (0..).zip(&schedule.peers).filter(|(_, plan)| !plan.cheater) {
         let totals = simulation.totals_of(peer).0;
         let count = |name| totals.get(name).copied().unwrap_or(0);
@@ -80,12 +82,19 @@ fn contention(simulation: &Simulation) -> Contention {
         // Each peer counts the rounds that it applies, so newcomers and the dead have too few.
         if peer < schedule.initial && simulation.status(peer).is_some() {
             contested.push(count("contested_rounds"));
+            fast.push(count("fast_rounds"));
         }
     }
-    contested.sort_unstable();
+    let median = |mut counts: Vec<u64>| {
+        counts.sort_unstable();
+        counts.get(counts.len() / 2).copied().unwrap_or(0)
+    };
+    let furthest = simulation.furthest();
     Contention {
-        rounds: simulation.furthest().map_or(0, |(_, round)| round.0),
-        contested_rounds: contested.get(contested.len() / 2).copied().unwrap_or(0),
+        rounds: furthest.map_or(0, |(_, round)| round.0),
+        periods: furthest.and_then(|it| simulation.peer(it.0)).map_or(0, |it| it.world_time()),
+        contested_rounds: median(contested),
+        fast_rounds: median(fast),
         restamped_events,
     }
 }

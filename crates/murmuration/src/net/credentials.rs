@@ -23,7 +23,7 @@ use crate::world::owner::SharedFounding;
 
 /// The name and version of all that is sent on a link. It is part of every code, so that another
 /// version is refused as promptly as another world.
-const PROTOCOL: &[u8] = b"murmuration/10";
+const PROTOCOL: &[u8] = b"murmuration/11";
 
 /// The number in [`PROTOCOL`].
 pub fn own_version() -> u32 {

@@ -40,7 +40,7 @@ impl Exchange {
                 // The rest are waited for only if some set would win with its present share of them.
                 let most = rivals.clone().map(|it| it.seats(council)).max().unwrap_or(0);
                 let may_win = most * council.len() >= quorum * seats;
-                let wait = (net.round + 2 * net.slack()) * u32::from(may_win);
+                let wait = (net.round + 2 * net.budget.slack()) * u32::from(may_win);
                 self.splits.insert(key, Some(net.now + wait));
                 // The stragglers may yet make a quorum, and had better do so before the seats give up.
                 for (_, count) in self.counts.iter_mut().filter(|(it, _)| is_rival(it)) {

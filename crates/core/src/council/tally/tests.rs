@@ -44,7 +44,7 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
         let sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
         tally.add_sum(Part::new(&council, from, Arc::new(sum), Trust::Vouched).unwrap());
     }
-    let certificate = tally.certificate(&council, &mut notary);
+    let certificate = tally.certificate(Step::Prevote, &council, &mut notary);
     assert!(tally.forgers.is_empty());
     certificate.is_some()
 }
@@ -53,8 +53,12 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
 #[test]
 fn lying_hubs_cannot_make_a_certificate_too_long() {
     let mut rng = fastrand::Rng::with_seed(1);
+    let (lists, shares) =
+        (|| [&Memory::ALL[2..], &Memory::ALL].into_iter(), [1.0, 0.5, 0.1, 0.03, 0.01]);
     for (percent, borne) in [(10, 352), (25, 718)] {
-        for share in [1.0, 0.5, 0.1, 0.03, 0.01] {
+        for (memories, share) in lists().flat_map(|it| shares.map(|share| (it, share))) {
+            // No datagram holds all six memories of every liar.
+            let share = if memories.len() > 4 { share / 4.0 } else { share };
             let mut seats = Vec::from_iter(0..SEATS);
             rng.shuffle(&mut seats);
             let (liars, honest) = seats.split_at(seats.len() * percent / 100);
@@ -64,7 +68,8 @@ fn lying_hubs_cannot_make_a_certificate_too_long() {
                 sums[rng.usize(..HUBS - own.len())].push((seat, Memory::Sure));
             }
             for &seat in own {
-                let votes = shared.iter().flat_map(|&it| Memory::ALL.map(|memory| (it, memory)));
+                let votes =
+                    shared.iter().flat_map(|&it| memories.iter().map(move |&memory| (it, memory)));
                 let votes = votes.filter(|_| rng.f64() < share);
                 sums.push(votes.chain([(seat, Memory::Sure)]).collect());
             }
@@ -77,7 +82,7 @@ fn lying_hubs_cannot_make_a_certificate_too_long() {
 fn after_a_power_cut(seats: u16, hubs: usize) -> Vec<Vec<(u16, Memory)>> {
     let (mut rng, mut sums) = (fastrand::Rng::with_seed(1), vec![Vec::new(); HUBS]);
     for seat in rng.choose_multiple(0..SEATS, seats.into()) {
-        let memory = Memory::ALL[rng.usize(..8).min(2)];
+        let memory = Memory::ALL[2 + rng.usize(..8).min(2)];
         rng.choose_multiple(0..HUBS, hubs).iter().for_each(|&it| sums[it].push((seat, memory)));
     }
     sums

@@ -2,17 +2,17 @@
 //!
 //! Seats affect each other only through certificates. A network that may lose, delay, repeat and
 //! reorder anything can show a certificate to any seat at any time after a quorum has sent its votes.
-//! So a run comes down to a *story*: the order in which certificates of prevotes come to exist. For
+//! So a run comes down to a *story*: the order in which certificates of prevotes and releases come to exist. For
 //! each story the search finds, seat by seat, which of those votes a seat can have sent in time. The
 //! story is possible if some choice for each seat makes every certificate a quorum. Nothing is left
 //! out by this, and the work hardly grows with the number of seats.
 //!
-//! A liar sends every vote at the start, as `Sure`. Timeouts are certified for free.
+//! A liar sends every vote at the start, with the best memory. Timeouts are certified for free.
 
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use super::one_seat::{Choice, Disk, Input, Machine, Size, Votes};
-use crate::vote::{Memory, Step, Thresholds};
+use super::one_seat::{Disk, Fact, Input, Machine, Size, Votes};
+use crate::vote::{Memory, Step, Thresholds, Turnout};
 
 /// A council, and what befalls it. Every honest seat may also crash and restart, any number of times.
 #[derive(Clone, Copy, Debug)]
@@ -40,12 +40,20 @@ impl Case {
                 || (old == 0 && liars + emptied < council.seats));
         liars <= council.liars && (all_sure || is_remembered)
     }
+
+    /// Whether no intact disk could be emptied within that bound. Any run of a milder case is a run of such a one.
+    fn is_worst(self) -> bool {
+        self.liars + self.rolled_back + self.doubted + self.emptied == self.council.seats
+            || !Self { emptied: self.emptied + 1, ..self }.is_borne()
+    }
 }
 
 struct Search {
     machine: Machine,
+    /// The proofs that it looks for.
+    proofs: Vec<Fact>,
     /// The results of [`Search::parts`].
-    parts: BTreeMap<(Vec<Choice>, bool, Disk), Vec<Votes>>,
+    parts: BTreeMap<(Vec<Fact>, bool, Disk), Vec<Votes>>,
     /// How many pairs of a seat's state and its sent votes have been visited.
     visited: u64,
 }
@@ -62,25 +70,27 @@ fn keep_best(best: &mut Vec<Votes>, new: Votes) -> bool {
 
 impl Search {
     fn new(size: Size) -> Self {
-        Self { machine: Machine::explore(size), parts: BTreeMap::new(), visited: 0 }
+        let proofs = size.proofs().map(|it| it.0).collect();
+        Self { machine: Machine::explore(size), proofs, parts: BTreeMap::new(), visited: 0 }
     }
 
     /// The parts that a seat can play in a story, if nothing worse than `worst` befalls its disk: its
-    /// prevotes that were sent before their certificates existed, and its precommits if `to_the_end`.
-    fn parts(&mut self, story: &[Choice], to_the_end: bool, worst: Disk) -> &[Votes] {
-        let Self { machine, parts, visited } = self;
+    /// votes that were sent before their facts came to exist, and those for proofs if `to_the_end`.
+    fn parts(&mut self, story: &[Fact], to_the_end: bool, worst: Disk) -> &[Votes] {
+        let Self { machine, proofs, parts, visited } = self;
         parts.entry((story.to_vec(), to_the_end, worst)).or_insert_with(|| {
-            let vote = |step, choice| machine.size.vote(step, choice, Memory::Sure);
-            let precommits = machine.size.choices().map(|it| vote(Step::Precommit, it));
-            let precommits: Votes = precommits.filter(|_| to_the_end).sum();
+            let vote = |fact| machine.size.vote(fact, Memory::Holding);
+            let proofs: Votes = proofs.iter().filter(|_| to_the_end).map(|&it| vote(it)).sum();
             let mut reached = vec![Vec::new(); machine.next.len()];
             reached[0].push(0);
             for told in 0..story.len() + usize::from(to_the_end) {
                 let (past, future) = story.split_at(told);
-                let counts =
-                    precommits + future.iter().map(|&it| vote(Step::Prevote, it)).sum::<Votes>();
+                let counts = proofs + future.iter().map(|&it| vote(it)).sum::<Votes>();
                 let is_possible = |&input: &usize| match machine.inputs[input] {
-                    Input::Prevotes(it) | Input::PrevoteCertified(it) => past.contains(&it),
+                    Input::Prevotes(it) | Input::PrevoteCertified(it) => {
+                        past.contains(&Fact::Prevotes(it))
+                    }
+                    Input::Release(set) => past.contains(&Fact::Release(set)),
                     Input::Restart(disk) => disk <= worst,
                     _ => true,
                 };
@@ -110,17 +120,17 @@ impl Search {
         })
     }
 
-    /// Whether there is a run with this story, in which these precommits are certified too.
-    fn is_possible(&mut self, case: Case, story: &[Choice], proofs: &[Choice]) -> bool {
+    /// Whether there is a run with this story, in which these proofs are made too.
+    fn is_possible(&mut self, case: Case, story: &[Fact], proofs: &[Fact]) -> bool {
         let size = self.machine.size;
-        let prevotes = story.iter().map(|&it| (Step::Prevote, it));
-        let wanted = prevotes.chain(proofs.iter().map(|&it| (Step::Precommit, it)));
-        let wanted = Vec::from_iter(
-            wanted.map(|(step, it)| Memory::ALL.map(|memory| size.vote(step, it, memory))),
-        );
+        let ways = |fact: Fact| fact.memories().iter().map(move |&it| (it, size.vote(fact, it)));
+        let wanted = story.iter().chain(proofs).map(|&it| (it, Vec::from_iter(ways(it))));
+        let wanted = Vec::from_iter(wanted);
         let counted = |sent: Votes| {
-            let counts = |[sure, ..]: &&[Votes; 4]| !case.all_sure || sent & sure == *sure;
-            wanted.iter().filter(counts).map(|[sure, ..]| sent & sure).sum()
+            let is_sure =
+                |fact| sent & size.vote(fact, Memory::Sure) == size.vote(fact, Memory::Sure);
+            let counted = wanted.iter().filter(|it| !case.all_sure || is_sure(it.0));
+            counted.map(|(_, ways)| sent & ways[0].1).sum()
         };
         let intact =
             case.council.seats - case.liars - case.rolled_back - case.emptied - case.doubted;
@@ -138,11 +148,15 @@ impl Search {
             seats.extend(std::iter::repeat_n(parts, count));
         }
         let are_quorums = |cast: &[Votes]| {
-            wanted.iter().all(|ways| {
-                let memory = |sent: &Votes| {
-                    Some(Memory::ALL[ways.iter().position(|way| sent & way == *way)?])
-                };
-                case.council.is_quorum(cast.iter().filter_map(memory))
+            wanted.iter().all(|(fact, ways)| {
+                let memory = |sent: &Votes| Some(ways.iter().find(|it| sent & it.1 == it.1)?.0);
+                let votes = cast.iter().filter_map(memory).collect();
+                match fact {
+                    Fact::Prevotes(_) => Step::Prevote.is_certified(case.council, votes),
+                    Fact::Precommits(_) => Step::Precommit.is_certified(case.council, votes),
+                    Fact::Fast(_) => Step::Fast.is_certified(case.council, votes),
+                    Fact::Release(_) => case.council.is_release(votes),
+                }
             })
         };
         // Until a seat is given a part, it is taken to play all of its parts at once.
@@ -151,25 +165,23 @@ impl Search {
     }
 
     /// The shortest story that ends in proofs of two sets, and those proofs.
-    fn split(&mut self, case: Case) -> Option<(Vec<Choice>, [Choice; 2])> {
-        let choices = self.machine.size.choices();
+    fn split(&mut self, case: Case) -> Option<(Vec<Fact>, [Fact; 2])> {
+        let size = self.machine.size;
         let mut stories = VecDeque::from([Vec::new()]);
         while let Some(story) = stories.pop_front() {
             // Step 3 of the proof, which the check of progress also relies on.
-            let is_single =
-                story.iter().all(|a: &Choice| story.iter().all(|b| a == b || a.0 != b.0));
+            let certified = size.choices().filter(|&it| story.contains(&Fact::Prevotes(it)));
+            let is_single = certified.is_sorted_by(|a, b| a.0 < b.0);
             assert!(is_single || !case.is_borne(), "split: {case:?} certifies {story:?}");
             let proofs =
-                Vec::from_iter(choices.clone().filter(|&it| self.is_possible(case, &story, &[it])));
-            for pair in proofs.iter().flat_map(|&a| proofs.iter().map(move |&b| [a, b])) {
-                if pair[0].1 < pair[1].1 && self.is_possible(case, &story, &pair) {
-                    return Some((story, pair));
+                Vec::from_iter(size.proofs().filter(|it| self.is_possible(case, &story, &[it.0])));
+            for (a, b) in proofs.iter().flat_map(|&a| proofs.iter().map(move |&b| (a, b))) {
+                if a.1 < b.1 && self.is_possible(case, &story, &[a.0, b.0]) {
+                    return Some((story, [a.0, b.0]));
                 }
             }
-            let longer = choices
-                .clone()
-                .filter(|it| !story.contains(it))
-                .map(|it| [&story[..], &[it]].concat());
+            let longer =
+                size.news().filter(|it| !story.contains(it)).map(|it| [&story[..], &[it]].concat());
             stories.extend(longer.filter(|story| self.is_possible(case, story, &[])));
         }
         None
@@ -194,6 +206,28 @@ fn can_cast(
     });
     cast[seat] = all;
     found
+}
+
+/// Step 5 of the proof, which takes far fewer stories than a split: none with a fast proof of the first set has a release
+/// of that, or a certificate for another. The sets are alike, and no news helps a seat to back one.
+fn no_fast_proof_within_the_bound_is_undone(size: Size, most: Thresholds) {
+    let mut search = Search { proofs: vec![Fact::Fast(0)], ..Search::new(size) };
+    let fits = |it: &Case| it.is_borne() && has_fast_proofs(&it.council) && it.is_worst();
+    let cases = Vec::from_iter(cases(most).into_iter().filter(fits));
+    for &case in &cases {
+        let mut stories = vec![Vec::new()];
+        while let Some(story) = stories.pop() {
+            if search.is_possible(case, &story, &[Fact::Fast(0)]) {
+                let undoes =
+                    matches!(story.last(), Some(Fact::Release(0) | Fact::Prevotes((_, 1..))));
+                assert!(!undoes, "split: {case:?} has a fast proof and {story:?}");
+                let news = size.news().filter(|it| !story.contains(it));
+                stories.extend(news.map(|it| [&story[..], &[it]].concat()));
+            }
+        }
+    }
+    let (states, visited, cases) = (search.machine.next.len(), search.visited, cases.len());
+    println!("{size:?}: {states} states of a seat, {visited} visits, {cases} cases");
 }
 
 /// Every council up to these numbers, with as many liars as it bears.
@@ -226,9 +260,14 @@ fn cases(most: Thresholds) -> Vec<Case> {
     cases
 }
 
+fn has_fast_proofs(council: &Thresholds) -> bool {
+    council.fast_quorum() <= council.seats
+}
+
 fn no_case_within_the_bound_splits(size: Size, most: Thresholds) {
     let mut search = Search::new(size);
-    let borne = Vec::from_iter(cases(most).into_iter().filter(|case| case.is_borne()));
+    let fits = |it: &Case| !size.backs || (has_fast_proofs(&it.council) && it.is_worst());
+    let borne = Vec::from_iter(cases(most).into_iter().filter(fits).filter(|it| it.is_borne()));
     for &case in &borne {
         assert_eq!(search.split(case), None, "split: {case:?}");
     }
@@ -244,41 +283,87 @@ fn no_case_within_the_bound_splits(size: Size, most: Thresholds) {
 #[test]
 fn a_council_seals_one_set_and_can_always_go_on() {
     let most = Thresholds { seats: 7, liars: 2, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 1 }, most);
+    no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 1, backs: false }, most);
 }
 
 /// The smallest councils whose doubtful seats do without some.
 #[test]
 fn a_council_seals_one_set_without_every_doubtful_seat() {
     let most = Thresholds { seats: 13, liars: 3, rollbacks: 1 };
-    no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 1 }, most);
+    no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 1, backs: false }, most);
+}
+
+/// From 13 seats on, a fast proof does without some.
+#[test]
+fn a_council_seals_one_set_with_fast_proofs() {
+    let most = Thresholds { seats: 16, liars: 2, rollbacks: 1 };
+    no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 1, backs: true }, most);
+}
+
+#[test]
+fn a_fast_proof_leaves_no_release_and_no_other_certificate() {
+    let most = Thresholds { seats: 19, liars: 2, rollbacks: 2 };
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 2, unsynced: 1, backs: true },
+        most,
+    );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn long_search_of_fast_proofs_in_three_attempts() {
+    let most = Thresholds { seats: 19, liars: 2, rollbacks: 2 };
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 3, sets: 2, unsynced: 1, backs: true },
+        most,
+    );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn long_search_of_fast_proofs_of_three_sets() {
+    let most = Thresholds { seats: 16, liars: 2, rollbacks: 1 };
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 3, unsynced: 1, backs: true },
+        most,
+    );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn long_search_of_fast_proofs_with_slow_disks() {
+    let most = Thresholds { seats: 28, liars: 4, rollbacks: 2 };
+    no_fast_proof_within_the_bound_is_undone(
+        Size { attempts: 2, sets: 2, unsynced: 2, backs: true },
+        most,
+    );
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_council_seals_one_set_in_four_attempts() {
     let most = Thresholds { seats: 12, liars: 3, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 4, sets: 2, unsynced: 1 }, most);
+    no_case_within_the_bound_splits(Size { attempts: 4, sets: 2, unsynced: 1, backs: false }, most);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_council_seals_one_set_of_three() {
     let most = Thresholds { seats: 12, liars: 3, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 3, sets: 3, unsynced: 1 }, most);
+    no_case_within_the_bound_splits(Size { attempts: 3, sets: 3, unsynced: 1, backs: false }, most);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_council_seals_one_set_with_slow_disks() {
     let most = Thresholds { seats: 20, liars: 5, rollbacks: 2 };
-    no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 2 }, most);
+    no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 2, backs: false }, most);
 }
 
 /// Where n + f is even, a quorum has a seat to spare, and the first two limits may be one higher.
 #[test]
 fn one_fault_past_the_bound_splits_a_council() {
-    let mut search = Search::new(Size { attempts: 2, sets: 2, unsynced: 1 });
+    let mut search = Search::new(Size { attempts: 2, sets: 2, unsynced: 1, backs: false });
     for case in councils(Thresholds { seats: 12, liars: 3, rollbacks: 2 }) {
         let (Thresholds { seats, liars, rollbacks }, quorum) =
             (case.council, case.council.quorum());
@@ -303,10 +388,86 @@ fn one_fault_past_the_bound_splits_a_council() {
 /// This is past the bound. It holds because every certificate then has a quorum of seats with logs.
 #[test]
 fn with_no_seat_to_spare_any_number_of_disks_may_be_emptied() {
-    let mut search = Search::new(Size { attempts: 2, sets: 2, unsynced: 1 });
+    let mut search = Search::new(Size { attempts: 2, sets: 2, unsynced: 1, backs: false });
     let councils = councils(Thresholds { seats: 12, liars: 3, rollbacks: 2 });
     for case in councils.filter(|case| (case.council.seats + case.liars) % 2 == 1) {
         let case = Case { emptied: case.council.seats - case.liars, ..case };
         assert_eq!(search.split(case), None, "split: {case:?}");
+    }
+}
+
+/// Every way to give at most `seats` seats one each of `N` kinds.
+fn mixes<const N: usize>(seats: usize) -> Vec<[usize; N]> {
+    (0..N).fold(vec![[0; N]], |mixes, kind| {
+        let with = |mix: [usize; N]| {
+            let counts = 0..=seats - mix.iter().sum::<usize>();
+            counts.map(move |count| {
+                std::array::from_fn(|it| if it == kind { count } else { mix[it] })
+            })
+        };
+        mixes.into_iter().flat_map(with).collect()
+    })
+}
+
+/// Whether a quorum releases one of two sets. It has so many seats of each memory from `Sure` on, and these
+/// back the first set. At worst all others back the second, but for the blank ones, which back nothing.
+fn releases_one(council: Thresholds, all: [usize; 4], first: [usize; 3]) -> bool {
+    let second = [0, 1, 2].map(|it| all[it] - first[it]);
+    let releases = |[sure, restarted, doubtful]: [usize; 3]| {
+        council.is_release(Turnout([0, 0, sure, restarted, doubtful, all[3]]))
+    };
+    releases(first) || releases(second)
+}
+
+/// Fast proofs thus cost no progress: whoever could go on without them still can.
+#[test]
+fn any_quorum_can_release_all_sets_but_one() {
+    let small = councils(Thresholds { seats: 19, liars: 3, rollbacks: 2 }).map(|it| it.council);
+    for council in small.filter(has_fast_proofs) {
+        for all @ [sure, restarted, doubtful, blank] in mixes::<4>(council.seats) {
+            if council.is_quorum(Turnout([0, 0, sure, restarted, doubtful, blank])) {
+                for (a, b) in (0..=sure).flat_map(|a| (0..=restarted).map(move |b| (a, b))) {
+                    let is_stuck = |c| !releases_one(council, all, [a, b, c]);
+                    assert!(!(0..=doubtful).any(is_stuck), "stuck: {council:?} with {all:?}");
+                }
+            }
+        }
+    }
+}
+
+/// After losing all but a quorum, after a reboot of every machine, and with as many empty disks as are borne.
+#[test]
+fn the_least_quorums_of_large_councils_can_release_one_of_two_halves() {
+    for seats in 65..=crate::params::MAX_SEATS {
+        for (liars, rollbacks) in [(0, 0), (seats / 10, 1), (seats * 11 / 64, 1), (seats / 10, 9)] {
+            let council = Thresholds { seats, liars, rollbacks };
+            let (quorum, logged) = (council.quorum(), seats + liars + 1 - council.quorum());
+            assert!(has_fast_proofs(&council) || rollbacks > 1, "{council:?}");
+            for all in [
+                [quorum, 0, 0, 0],
+                [0, quorum, council.grown_quorum() - quorum, 0],
+                [0, 0, council.wary_quorum(), 0],
+                [0, 0, logged, seats - logged],
+            ] {
+                let halves = [all[0] / 2, all[1] / 2, all[2].div_ceil(2)];
+                let goes_on = releases_one(council, all, halves) || !has_fast_proofs(&council);
+                assert!(goes_on, "stuck: {council:?} with {all:?}");
+            }
+        }
+    }
+}
+
+/// An accepted event is thus on as many disks as after two votes.
+#[test]
+fn a_quorum_holds_the_set_of_any_fast_proof() {
+    for Case { council, .. } in councils(Thresholds { seats: 16, liars: 2, rollbacks: 1 }) {
+        for votes in mixes::<4>(council.seats) {
+            let [holding, backing, sure, restarted] = votes;
+            let is_fast = council.is_fast(Turnout([holding, backing, sure, restarted, 0, 0]));
+            assert!(
+                !is_fast || holding >= council.quorum(),
+                "lost set: {council:?} with {votes:?}"
+            );
+        }
     }
 }

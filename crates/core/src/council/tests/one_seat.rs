@@ -1,7 +1,7 @@
 //! Every state that one shipped [`Seat`] can reach in a round, with its log and its [`Fence`].
 //!
 //! Nothing is assumed of suggesters or clocks: at any moment the seat may be told to prevote any set,
-//! or to leave the first attempt, or be shown that any attempt has timed out.
+//! to back or hold it, or to leave the first attempt, or be shown that any attempt has timed out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub struct Size {
     pub sets: usize,
     /// How many notes may wait for the disk at once.
     pub unsynced: usize,
+    /// Whether seats may back sets for a fast proof.
+    pub backs: bool,
 }
 
 /// What a seat finds when it restarts, from the best to the worst.
@@ -48,6 +50,10 @@ pub type Choice = (Attempt, usize);
 pub enum Input {
     PrevoteSet(usize),
     GoAhead(usize),
+    Back(usize),
+    Hold(usize),
+    /// Needs a release of that set.
+    Release(usize),
     /// Needs that certificate of prevotes, as does the next.
     PrevoteCertified(Choice),
     Prevotes(Choice),
@@ -58,19 +64,54 @@ pub enum Input {
     Restart(Disk),
 }
 
-/// Votes, each with the best memory that it was sent with. A vote has four bits, of which a better
-/// memory sets more, so that `|` merges two of these and `&` compares them.
+/// Votes, each with the best memory that it was sent with. A vote has a bit for each memory that matters to it,
+/// of which a better memory sets more, so that `|` merges two of these and `&` compares them.
 pub type Votes = u128;
+
+/// What enough votes add up to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fact {
+    Prevotes(Choice),
+    Precommits(Choice),
+    Fast(usize),
+    Release(usize),
+}
+
+impl Fact {
+    /// The memories that it tells apart, from the best.
+    pub fn memories(self) -> &'static [Memory] {
+        let (backers, others) = Memory::ALL.split_at(2);
+        if matches!(self, Self::Fast(_)) { backers } else { others }
+    }
+}
 
 impl Size {
     pub fn choices(self) -> impl Iterator<Item = Choice> + Clone {
         (0..self.attempts).flat_map(move |attempt| (0..self.sets).map(move |set| (attempt, set)))
     }
 
-    /// One vote, with this memory.
-    pub fn vote(self, step: Step, (attempt, set): Choice, memory: Memory) -> Votes {
-        let place = 2 * (attempt as usize * self.sets + set) + step as usize;
-        (0b1111 >> memory as u8) << (4 * place)
+    /// One vote for a fact, with this memory.
+    pub fn vote(self, fact: Fact, memory: Memory) -> Votes {
+        let (row, set) = match fact {
+            Fact::Fast(set) => (0, set),
+            Fact::Release(set) => (1, set),
+            Fact::Prevotes((attempt, set)) => (2 + 2 * attempt as usize, set),
+            Fact::Precommits((attempt, set)) => (3 + 2 * attempt as usize, set),
+        };
+        let bits = fact.memories().iter().filter(|&&it| memory <= it).count();
+        ((1 << bits) - 1) << (4 * (row * self.sets + set))
+    }
+
+    /// The facts that seats act on.
+    pub fn news(self) -> impl Iterator<Item = Fact> + Clone {
+        let releases = (0..self.sets).filter(move |_| self.backs).map(Fact::Release);
+        self.choices().map(Fact::Prevotes).chain(releases)
+    }
+
+    /// The facts that seal a round, each with its set.
+    pub fn proofs(self) -> impl Iterator<Item = (Fact, usize)> + Clone {
+        let fast = (0..self.sets).filter(move |_| self.backs).map(|set| (Fact::Fast(set), set));
+        self.choices().map(|it| (Fact::Precommits(it), it.1)).chain(fast)
     }
 }
 
@@ -123,9 +164,15 @@ impl Driven {
         self.logged_from.into_iter().for_each(|round| self.fence.recover(&NoteKind::Memory(round)));
     }
 
+    /// What it signs with a vote.
+    fn claim(&self, cast: Cast) -> Memory {
+        self.seat.claim(cast, self.fence.memory(ROUND))
+    }
+
     /// What it sends, for the first time or again, once its patience has run out.
     fn sends(&self) -> Vec<Cast> {
         let mut seat = self.seat.clone();
+        seat.releases_from = Some(0);
         let mut casts = seat.new_votes(NOW, Duration::ZERO);
         casts.extend(
             seat.resend(NOW, Duration::ZERO, false).into_iter().flat_map(|(casts, _)| casts),
@@ -185,6 +232,8 @@ impl Machine {
             [Disk::Intact, Disk::Emptied, Disk::Doubted, Disk::RolledBack].map(Input::Restart),
         );
         inputs.extend((0..size.sets).flat_map(|it| [Input::PrevoteSet(it), Input::GoAhead(it)]));
+        let backed = (0..size.sets).filter(|_| size.backs);
+        inputs.extend(backed.flat_map(|it| [Input::Back(it), Input::Hold(it), Input::Release(it)]));
         inputs.extend((0..size.attempts - 1).map(Input::Timeouts));
         inputs.extend(
             size.choices().flat_map(|it| [Input::Prevotes(it), Input::PrevoteCertified(it)]),
@@ -196,6 +245,7 @@ impl Machine {
         while let Some(state) = queue.pop_front() {
             machine.check_progress(&state);
             machine.check_recall(&state);
+            machine.check_holding(&state);
             let next = machine.inputs.iter().map(|&input| {
                 let (after, unused) = (machine.after(&state, input), numbers.len() as u32);
                 *numbers.entry(after.key()).or_insert_with(|| {
@@ -218,6 +268,12 @@ impl Machine {
         match input {
             Input::PrevoteSet(set) => state.seat.prevote_set(self.sets[set].clone()),
             Input::GoAhead(set) => state.seat.go_ahead(self.sets[set].clone()),
+            Input::Back(set) if state.fence.memory(ROUND) == Memory::Sure => {
+                state.seat.back(self.sets[set].digest())
+            }
+            Input::Back(_) => {}
+            Input::Hold(set) => state.seat.hold(self.sets[set].clone()),
+            Input::Release(set) => state.seat.on_release(self.sets[set].digest()),
             Input::PrevoteCertified(choice) => state.seat.prevote_certified(&self.prevotes(choice)),
             Input::Prevotes(choice) => state.seat.on_certificate(&self.prevotes(choice)),
             Input::Timeouts(attempt) => {
@@ -232,11 +288,32 @@ impl Machine {
     }
 
     fn votes_of(&self, state: &Driven) -> Votes {
-        let casts = state.sends().into_iter().filter(|&(_, step, _)| step != Step::Timeout);
-        casts.fold(0, |votes, (attempt, step, digest)| {
-            let set = self.sets.iter().position(|set| set.digest() == digest).unwrap();
-            votes | self.size.vote(step, (attempt, set), state.fence.memory(ROUND))
-        })
+        let mut votes = 0;
+        for cast @ (attempt, step, digest) in state.sends() {
+            for (set, its) in self.sets.iter().map(|it| it.digest()).enumerate() {
+                let is_for = |wanted| (step, digest) == (wanted, its);
+                let facts = [
+                    (Fact::Prevotes((attempt, set)), is_for(Step::Prevote)),
+                    (Fact::Precommits((attempt, set)), is_for(Step::Precommit)),
+                    (Fact::Fast(set), is_for(Step::Prevote) && attempt == 0),
+                    (Fact::Release(set), step.dissents(attempt, digest, its)),
+                ];
+                for (fact, _) in facts.into_iter().filter(|it| it.1) {
+                    votes |= self.size.vote(fact, state.claim(cast));
+                }
+            }
+        }
+        votes
+    }
+
+    /// Checks that a seat which says that it holds a set, or is bound to it after a crash, has it on disk.
+    fn check_holding(&self, state: &Driven) {
+        let said = state.sends().into_iter().filter(|&it| state.claim(it) == Memory::Holding);
+        let bound = state.synced.last().and_then(|note| note.voter.held());
+        for digest in said.map(|it| it.2).chain(bound) {
+            let mut synced = state.synced.iter().flat_map(|note| &note.sets);
+            assert!(synced.any(|set| set.digest() == digest), "lost set: {:?}", state.key());
+        }
     }
 
     /// Checks that no vote that a seat sends can later pass for one that its log has forgotten.
@@ -261,7 +338,8 @@ impl Machine {
 
     /// Checks that a seat in this state does its part in sealing the round, whatever states the rest
     /// of a connected quorum are in. They show each other their certificates, all time out in the
-    /// highest of their attempts, and are suggested the latest certified set, or any if there is none.
+    /// highest of their attempts, and are suggested the latest certified set. If there is none, they release all
+    /// sets but one, and are suggested that, or any if nobody holds it.
     fn check_progress(&self, state: &Driven) {
         let (attempt, known) = (state.seat.voter().attempt(), state.seat.prevotes());
         let mut shown = Seat::new(0, ROUND, NOW);
@@ -291,8 +369,16 @@ impl Machine {
                 let times_out = state.will_send((highest, Step::Timeout, ParcelSet::EMPTY));
                 state.seat.on_certificate(&timeouts(highest));
                 match &latest {
-                    Some(latest) => state.seat.prevote_certified(latest),
-                    None => state.seat.prevote_set(self.sets[1].clone()),
+                    Some(latest) => {
+                        state.seat.on_certificate(latest);
+                        state.seat.prevote_certified(latest);
+                    }
+                    None => {
+                        self.check_release(&mut state, highest + 1);
+                        let others = self.sets.iter().filter(|it| it.hash() != self.sets[1].hash());
+                        others.for_each(|set| state.seat.on_release(set.digest()));
+                        state.seat.prevote_set(self.sets[1].clone());
+                    }
                 }
                 let digest =
                     latest.as_ref().map_or(self.sets[1].digest(), |it| it.statement.digest);
@@ -302,5 +388,14 @@ impl Machine {
                 assert!(times_out && prevotes && precommits, "stuck: {:?}", state.key());
             }
         }
+    }
+
+    /// Checks that a seat which knows no certificate of prevotes dissents from every set but one, and from
+    /// that too if its disk has been emptied.
+    fn check_release(&self, state: &mut Driven, attempt: Attempt) {
+        let backed = state.seat.voter().backed();
+        let releases = state.will_send((attempt, Step::Release, backed.unwrap_or(Digest::NONE)));
+        let is_blank = state.fence.memory(ROUND) == Memory::Blank;
+        assert!(releases && !(is_blank && backed.is_some()), "stuck: {:?}", state.key());
     }
 }

@@ -96,6 +96,7 @@ impl State {
                 Memory::Restarted => !has(log.lacks),
                 Memory::Doubtful => !has(log.lacks) || log.is_old_copy,
                 Memory::Blank => true,
+                Memory::Holding | Memory::Backing => false,
             };
             assert!(is_true, "false memory: {memory:?} in {round:?}, {log:?}, {:?}", self.sealed);
             assert!(

@@ -1,10 +1,14 @@
-//! Holding back an application that would raise the quorum, until enough seats have shown that they still run.
+//! Holding back applications: a wave of them, and one that would raise the quorum until enough seats have shown that
+//! they still run.
 
 use super::Membership;
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::members::next_council;
+use crate::net::Net;
+use crate::params::NEIGHBOURS;
+use crate::replica::Replica;
 use crate::timeouts;
 use crate::types::Time;
 
@@ -15,6 +19,27 @@ pub(super) struct Wait {
     renewed: Time,
     /// That application and those that it had just published, and when it came.
     cause: (Vec<Application>, Time),
+}
+
+/// Whether to look at a newcomer's application now. One that is dropped is made again.
+///
+/// Each join costs every peer a millisecond, so thousands at once stop a world. More would then gather in its open
+/// rounds, and stop it again (journal 5201).
+pub(super) fn has_room_for_newcomer(cx: &mut Context, replica: &Replica) -> bool {
+    let (net, timing) = (&mut cx.net, cx.timing);
+    let is_overdue = |end| net.now > end + timing.stable_age + 2 * timing.patience;
+    let is_behind = replica.window().next_awaited().and_then(|it| it.ended).is_some_and(is_overdue);
+    let chance = join_chance(net, replica.ledger());
+    !(net.has_hubs && is_behind) && (chance >= 1.0 || net.rng.f64() < chance)
+}
+
+/// The share of the applications that the [budget](crate::net::budget) has room for. Newcomers link to random members
+/// well before they apply, so each member has a sample of the crowd, and none needs another's word.
+fn join_chance(net: &Net, ledger: &Ledger) -> f64 {
+    let strangers = net.links().filter(|(_, link)| ledger.roster.find(link.peer).is_none());
+    let others = strangers.count().saturating_sub(1) as f64;
+    let crowd = others * (ledger.members() as f64 / NEIGHBOURS as f64).max(1.0);
+    net.budget.joins_per_s() * net.time_to_seal().as_secs_f64() / crowd
 }
 
 impl Membership {
@@ -67,5 +92,48 @@ impl Membership {
         };
         let all = std::mem::take(&mut self.held_back).into_values();
         all.filter(is_wanted).filter_map(|it| self.sponsor(cx, ledger, it)).collect()
+    }
+}
+
+#[cfg(all(test, feature = "lab"))]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::types::PeerId;
+    use crate::types::rng::Rng;
+
+    /// How many of a crowd get in at their first try, if each has linked to random members and applies at one.
+    fn let_in(members: usize, crowd: usize, is_busy: bool) -> f64 {
+        let (ledger, mut rng) =
+            (Ledger::of(members.try_into().unwrap()), Rng::with_seed(crowd as u64));
+        let mut chance = || {
+            let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+            net.budget.review_interval(128 * u8::from(is_busy), Duration::ZERO, (0.0, 1.0));
+            let others = (1..crowd).filter(|_| rng.usize(..members) < NEIGHBOURS).count();
+            (0..=others.min(127)).for_each(|it| _ = net.open(PeerId([128 + it as u8; 32])));
+            join_chance(&net, &ledger).min(1.0)
+        };
+        (0..20).map(|_| chance()).sum::<f64>() / 20.0 * crowd as f64
+    }
+
+    #[test]
+    #[should_panic(expected = "most applications are dropped")]
+    fn known_issue_strangers_that_never_apply_pass_for_a_wave() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        (0..64).for_each(|it| _ = net.open(PeerId([128 + it; 32])));
+        assert!(join_chance(&net, &Ledger::of(500)) > 0.5, "most applications are dropped");
+    }
+
+    #[test]
+    fn a_few_newcomers_get_in_at_once_and_a_wave_at_the_pace_that_processors_allow() {
+        assert_eq!([let_in(200, 1, true), let_in(200, 100, false)], [1.0, 100.0]);
+        for (members, crowd) in [(100, 450), (200, 800), (250, 600)] {
+            let [idle, busy] = [false, true].map(|it| let_in(members, crowd, it));
+            assert!(
+                (330.0..440.0).contains(&idle) && (50.0..80.0).contains(&busy),
+                "{idle} {busy}"
+            );
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! When a member acts on its place on the roster, and when one that leaves may go.
 
+use super::sponsoring::has_room_for_newcomer;
 use super::{Exit, Membership, Rest};
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
@@ -84,7 +85,7 @@ impl Membership {
     /// Whether to publish a newcomer's application, which `from` has sent.
     pub fn would_sponsor(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         replica: &Replica,
         from: PeerId,
         application: &Application,
@@ -93,6 +94,7 @@ impl Membership {
         application.contact.id == from
             && ledger.roster.has_use_for(application)
             && self.hears(&cx.net, from)
+            && (ledger.roster.find(from).is_some() || has_room_for_newcomer(cx, replica))
             && application.is_valid(&ledger.world, replica.clock().read(cx.net.now).0)
             && ledger.gate.admits(from, application.certificate.as_ref()).is_ok()
             && application.possesses_its_key(cx.notary.scheme)
@@ -176,6 +178,7 @@ impl Membership {
 
     /// Signs a hello if one is due, once this peer knows which rounds are open.
     pub fn greet(&mut self, cx: &mut Context, replica: &Replica, fence: &Fence) -> Option<Parcel> {
+        let is_moving = cx.progress.advanced().is_some() && !cx.is_stalled();
         let net = &mut cx.net;
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let head_elsewhere = replica.head_elsewhere();
@@ -199,7 +202,7 @@ impl Membership {
         let is_due = has_listened
             && (!fence.is_known() || is_suspected || ends_a_lull)
             && (is_level || is_suspected);
-        is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level)))?
+        is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level, is_moving)))?
     }
 
     /// Whether a round still needs this leaving peer's vote, or its links have yet to seal the last that did.

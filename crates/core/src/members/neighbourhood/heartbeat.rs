@@ -40,8 +40,8 @@ impl Neighbourhood {
         // Links that were told that this peer is busy would take a long pause for its death.
         let pause = if cx.is_busy() || said_busy {
             let paced = net.uplink.time_to_send(UPLINK_PARTS * HEARTBEAT_BYTES * links);
-            let paced = paced.max(net.round + net.slack());
-            paced.min(net.round * 2).max(net.cpu_lag.turns(2))
+            let paced = paced.max(net.round + net.budget.slack());
+            paced.min(net.round * 2).max(net.budget.turns(2))
         } else {
             // More links heartbeat less often.
             let links = links.clamp(NEIGHBOURS, FULL_MESH) as u32;
@@ -129,11 +129,11 @@ impl Neighbourhood {
         let is_corrected = heartbeat.flags.timer_corrected;
         let sample = link.on_heartbeat(now, heartbeat);
         let delay = link.round_trip.unwrap_or_default() / 2;
-        link.clock_offset =
-            replica.clock().offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
+        let period = link.heartbeat.head - link.heartbeat.early;
+        link.clock_offset = replica.clock().offset_of(now, period, link.heartbeat.clock, delay);
         if link.is_neighbour {
             let has_say = !link.has_no_say;
-            if has_say && !net.cpu_lag.is_felt() {
+            if has_say && !net.budget.is_short_of_time() {
                 self.timer.note_paces(id, [sample.pace, sample.fine_pace], is_corrected);
             }
         }

@@ -74,21 +74,16 @@ impl OpenRound {
         (suggestion::may_list(names) && !self.pool.is_censored_by(set)).then(|| set.clone())
     }
 
-    /// Has its seat prevote that set in attempt 1 if it is time, and says whether it did.
-    pub(super) fn prevote_redraft(&mut self, net: &Net) -> bool {
+    /// That set, if it is time for its seat to prevote it in attempt 1.
+    pub(super) fn due_redraft(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
         let is_due = self.seat.as_ref().map(Seat::voter).is_some_and(|it| match it.attempt() {
             0 => self.is_hopeless && !it.has_precommitted(),
             1 => it.is_undecided(),
             _ => false,
         });
-        let set = is_due.then(|| self.redrafted(net)).flatten();
-        let Some((seat, set)) = self.seat.as_mut().zip(set) else { return false };
-        if seat.voter().attempt() == 0 {
-            seat.go_ahead(set);
-        } else {
-            seat.prevote_set(set);
-        }
-        true
+        let set = is_due.then(|| self.redrafted(net))??;
+        // A seat that is bound waits for its release.
+        self.seat.as_ref()?.voter().held().is_none_or(|it| it == set.digest()).then_some(set)
     }
 
     /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
@@ -132,9 +127,11 @@ impl OpenRound {
         let Some(seat) = seat.filter(|_| is_ready) else { return Vec::new() };
         // The first suggestions travel while the timeouts are collected. One that came late would
         // divide the seats, so each suggester starts a little early, or as soon as another has.
+        // Only hubs' queues put that off: behind a slow relay the suggestion is as slow as the vote.
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
-            && (seat.is_overdue(net.now, timing.patience * 3 / 4)
+            && (seat.is_nearly_overdue(net.now)
+                || (!net.has_hubs && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
@@ -154,7 +151,7 @@ impl OpenRound {
         let room = if self.is_flooded { ledger.limits.capacity_per_round / 2 } else { u64::MAX };
         let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, (excused, room));
         let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
-        let choice = self.certified().unwrap_or_else(listed);
+        let choice = self.certified().or_else(|| self.binding_set()).unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
         // It stands by a suggestion that it has made already, in this run or before.
         let made = Vec::from_iter(suggestion::parts(&self.pool, slot, attempt).cloned());

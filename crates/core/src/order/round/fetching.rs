@@ -20,13 +20,19 @@ impl OpenRound {
         digest: Digest,
         holders: &[LinkId],
     ) -> Option<Arc<ParcelSet>> {
+        self.drafted_set(digest);
+        self.repair.obtain(net, &mut self.pool, digest, holders);
+        self.repair.get(digest).cloned()
+    }
+
+    /// A set that this peer has kept, or that is its hub's draft and has all come.
+    pub(super) fn drafted_set(&mut self, digest: Digest) -> Option<Arc<ParcelSet>> {
         if self.repair.get(digest).is_none()
             && self.draft.digest() == Some(digest)
             && let Some(set) = self.draft.gather(&self.pool)
         {
             self.repair.keep(Arc::new(set));
         }
-        self.repair.obtain(net, &mut self.pool, digest, holders);
         self.repair.get(digest).cloned()
     }
 
@@ -53,7 +59,9 @@ impl OpenRound {
         }
         let here = self.fetch(net, digest, &holders).is_some();
         // A peer that waits for many parcels is overloaded rather than unlucky.
-        if !here && self.pool.awaited() <= params::HEDGED_PARCELS && !net.is_swamped() {
+        // One that has stood still only seems swamped, and a lost request would hold it up until it had to replay.
+        let is_swamped = net.is_swamped() && !(net.has_hubs && net.budget.follows_a_pause());
+        if !here && self.pool.awaited() <= params::HEDGED_PARCELS && !is_swamped {
             self.repair.hedge(net, digest, &holders, members);
         }
     }

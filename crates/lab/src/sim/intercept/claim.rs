@@ -48,9 +48,9 @@ impl Claim {
             },
             Frame::Message(message) => match message {
                 Message::Vote { vote, again: false } => of_votes(vote, Weight::FirstVote),
-                Message::Vote { vote: sum, .. } | Message::Sum { sum, .. } => {
-                    of_votes(sum, Weight::Some)
-                }
+                Message::Vote { vote: sum, .. }
+                | Message::Sum { sum, .. }
+                | Message::Dissent(sum) => of_votes(sum, Weight::Some),
                 Message::Certificate(sum) | Message::Proof(sum) => of_votes(sum, Weight::Quorum),
                 // History has proofs in it, and a peer asks for it from the first round that it lacks.
                 &Message::Chunk(Chunk { object: Object::Sets(round, _), .. }) => {

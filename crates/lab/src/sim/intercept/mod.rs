@@ -79,7 +79,7 @@ impl Plan {
                 if weight == Weight::Suggested { 0.0 } else { delay_ms }
             }
             Some(Step::Prevote) if !is_one_of(1, split.locking) => split.delay_ms,
-            Some(Step::Precommit) if !is_one_of(2, split.sealing) => split.delay_ms,
+            Some(Step::Precommit | Step::Fast) if !is_one_of(2, split.sealing) => split.delay_ms,
             _ => 0.0,
         }
     }

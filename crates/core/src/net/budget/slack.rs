@@ -2,7 +2,7 @@
 //!
 //! A peer's own ticks show only its own machine, and only once that is starved. Heartbeats show everyone's.
 //! Each neighbouring voter gives one figure however often it speaks, and the median counts, so a minority
-//! of liars cannot move it. A queue in one direction is a line's, and [the uplink's](super::uplink) business.
+//! of liars cannot move it. A queue in one direction is a line's, and [the uplink's](crate::net::uplink) business.
 //!
 //! A peer's own machine delays all its hops, so it tells the world's pace by what its neighbours say of theirs.
 
@@ -35,7 +35,7 @@ pub(crate) struct Slack {
     /// What to allow for each of them.
     pub per_hop: Duration,
     /// The same for the usual voter. Peers nearly agree on it, however busy their own machines are.
-    pub usual: Duration,
+    usual: Duration,
     /// By how much this peer's delay exceeds the usual voter's.
     pub slowness: Duration,
 }

@@ -25,9 +25,11 @@ const EASY_ROUNDS: u64 = 20;
 /// and no refusal would shorten those (journal 1441).
 pub(crate) const SLOW_SEAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct CpuLag {
     wait: Duration,
+    /// How late its alarms have lately been, the same over longer, and the least that that has been.
+    alarms: [Duration; 2],
+    timer_error: Duration,
     pressure: f64,
     spell: Option<Spell>,
 }
@@ -38,6 +40,13 @@ struct Spell {
     head: Round,
     length: Duration,
     ticks: u32,
+}
+
+impl Default for CpuLag {
+    fn default() -> Self {
+        let (wait, pressure, spell) = Default::default();
+        Self { wait, alarms: [Duration::ZERO, PUNCTUAL], timer_error: PUNCTUAL, pressure, spell }
+    }
 }
 
 impl CpuLag {
@@ -56,6 +65,21 @@ impl CpuLag {
         if aim == 0.0 && self.pressure < 0.01 {
             self.pressure = 0.0;
         }
+    }
+
+    /// Takes a tick that came `late` after its alarm, and `apart` from the one before.
+    pub fn note_alarm(&mut self, late: Duration, apart: Duration) {
+        let late = late.min(2 * self.alarms[0] + 2 * PUNCTUAL);
+        for (mean, memory) in self.alarms.iter_mut().zip([MEMORY / 4, MEMORY]) {
+            let weight = apart.div_duration_f64(memory).min(0.25);
+            *mean = mean.mul_f64(1.0 - weight) + late.mul_f64(weight);
+        }
+        self.timer_error = self.timer_error.min(self.alarms[1]);
+    }
+
+    /// How long it now waits for a turn. What its alarms have always been late by is the timer's doing.
+    pub fn queue(&self) -> Duration {
+        self.alarms[0].saturating_sub(self.timer_error)
     }
 
     /// Takes a tick that came `apart` from the one before, which left this `head`.
@@ -85,5 +109,21 @@ impl CpuLag {
     /// From 0 to 1, how nearly the world has stopped while this peer was short of time.
     pub fn pressure(&self) -> f64 {
         self.pressure
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_coarse_timer_is_no_queue_and_nor_is_one_pause() {
+        let (mut lag, ms) = (CpuLag::default(), Duration::from_millis);
+        let mut queue_after = |ticks, late| {
+            (0..ticks).for_each(|_| lag.note_alarm(ms(late), ms(10)));
+            lag.queue().as_millis()
+        };
+        assert_eq!([queue_after(500, 8), queue_after(1, 3000)], [0, 1]);
+        assert_eq!([queue_after(300, 13), queue_after(300, 8)], [4, 0]);
     }
 }

@@ -1,0 +1,195 @@
+//! The budget: all that a peer knows of the world's load, and what follows from it.
+//!
+//! Every part reads it as `net.budget`. Each of two measures governs only what it is evidence for:
+//!
+//! - How long the voters wait for their processors sets the *interval* between rounds with events, and the pace of joins.
+//! - How late their packets are sets the *slack* in each wait. A jittery path needs that too, but gains nothing by less work.
+
+mod cpu_lag;
+mod interval;
+mod slack;
+
+use std::time::Duration;
+
+use self::cpu_lag::CpuLag;
+pub(crate) use self::cpu_lag::SLOW_SEAL;
+pub(crate) use self::interval::LONGEST_STRIDE;
+use self::interval::{Interval, Pace};
+use self::slack::Slack;
+pub(crate) use self::slack::unpack_delay;
+use crate::params::JOIN_US;
+use crate::types::{Round, World};
+
+/// Shorter rounds count as this long, since a machine's waits do not shrink with them.
+const USUAL_ROUND: Duration = Duration::from_millis(100);
+/// A round passes a slow relay once, where it waits for about this many turns at processors.
+const RELAY_TURNS: f64 = 20.0;
+/// Few waits for the processor are longer than this many times their mean.
+const LONGEST_WAITS: u32 = 4;
+/// The pressure in a world that is behind although it skips all that it can. It cuts the busiest publishers.
+const SPENT_PRESSURE: f64 = 0.6;
+/// Joins may take this share of each peer's time, and half as much for each so many rounds that the world skips.
+const JOINS_SHARE: (f64, f64) = (0.3, 3.0);
+/// A tick that is this late ends a pause. What came meanwhile then looks like a queue in the downlink, for about the second time.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    round: Duration,
+    cpu_lag: CpuLag,
+    slack: Slack,
+    /// The next round has waited for over [`SLOW_SEAL`].
+    is_behind: bool,
+    /// How long it has run since a pause, while that is short.
+    since_pause: Option<Duration>,
+    interval: Interval,
+}
+
+impl Budget {
+    pub fn new(round: Duration) -> Self {
+        Self { round, ..Self::default() }
+    }
+
+    /// Takes a tick that came `late`, and `apart` from the one before, at this `head` and with rounds `unsealed`.
+    pub fn note_tick(
+        &mut self,
+        (late, apart): (Duration, Duration),
+        is_very_late: bool,
+        (head, unsealed): (Round, u64),
+    ) {
+        self.is_behind = unsealed > 0;
+        let running = self.since_pause.map(|it| it + apart).filter(|&it| it < PAUSE.1);
+        self.since_pause = if late >= PAUSE.0 { Some(Duration::ZERO) } else { running };
+        self.cpu_lag.note(late, apart, unsealed);
+        self.cpu_lag.note_spell(is_very_late, apart, head);
+    }
+
+    /// Whether its machine has only just stood still.
+    pub fn follows_a_pause(&self) -> bool {
+        self.since_pause.is_some()
+    }
+
+    /// Takes each neighbouring voter's delays, out and back, and the one that it gives as its own. Call this once a round.
+    pub fn review_delays(&mut self, voters: &[([Duration; 2], u8)]) {
+        self.slack.review(self.round, voters);
+    }
+
+    /// Takes a tick that came this long after the alarm that the last one set, and `apart` from that one.
+    pub fn note_alarm(&mut self, late: Duration, apart: Duration) {
+        self.cpu_lag.note_alarm(late, apart);
+    }
+
+    /// Sets the interval. Call this once a round, with the neighbours' `usual` [report](Self::report), the time that a
+    /// slow relay needs for one message to all, the `bytes` of a round, and the most that one may hold.
+    pub fn review_interval(&mut self, usual: u8, relay: Duration, (bytes, most_bytes): (f64, f64)) {
+        let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
+            + relay.div_duration_f64(self.round) / RELAY_TURNS;
+        self.interval.review(Pace { usual, wait_rounds, bytes, most_bytes });
+    }
+
+    /// How many newcomers the world may let in each second.
+    pub fn joins_per_s(&self) -> f64 {
+        let share = JOINS_SHARE.0 * (-self.interval.needed() / JOINS_SHARE.1).exp2();
+        share * 1e6 / JOIN_US as f64
+    }
+
+    /// The most rounds whose events now go in one.
+    pub fn stride(&self) -> u64 {
+        (self.interval.mean_stride().ceil() as u64).next_power_of_two()
+    }
+
+    /// The longest time from one round with events to the next.
+    pub fn interval(&self) -> Duration {
+        self.round * self.stride() as u32
+    }
+
+    /// The round that takes the events of this one.
+    pub fn carrier(&self, round: Round) -> Round {
+        self.interval.carrier(round)
+    }
+
+    /// For how long that round gathers events.
+    pub fn interval_at(&self, round: Round) -> Duration {
+        self.round * self.interval.stride_at(round) as u32
+    }
+
+    /// How often a busy peer acts. Each tick costs a wake-up, and a packet to each link that has mail.
+    pub fn tick(&self) -> Duration {
+        World::tick_of(self.round).mul_f64(self.interval.mean_stride())
+    }
+
+    /// How much sooner to set an alarm that must not be late.
+    pub fn head_start(&self) -> Duration {
+        (self.cpu_lag.queue() * LONGEST_WAITS).min(self.round / 4)
+    }
+
+    /// Where a logical time falls in the round that takes its events. Later times stay later.
+    pub fn stretch(&self, time: (Round, u8)) -> (Round, u8) {
+        self.interval.stretch(time)
+    }
+
+    /// What to allow for each hop beyond its usual time, because the world's machines are busy.
+    pub fn slack(&self) -> Duration {
+        self.slack.per_hop
+    }
+
+    /// Whether most of this peer's hops are slow. Lateness is then no sign that a hub has failed, and whatever
+    /// is done about it would make the world slower still.
+    pub fn is_sluggish(&self) -> bool {
+        !self.slack().is_zero()
+    }
+
+    /// Whether the world as a whole is slow, and not just some of its machines.
+    pub fn is_world_slow(&self) -> bool {
+        self.slack.is_general(self.round)
+    }
+
+    /// Whether it is slow although it skips all the rounds that it can.
+    pub fn is_spent(&self) -> bool {
+        self.is_world_slow() && self.interval.mean_stride() >= LONGEST_STRIDE as f64
+    }
+
+    /// Whether it skips over half of the rounds. It then has no time for work that may only make a round quicker.
+    pub fn is_crowded(&self) -> bool {
+        self.interval.mean_stride() > 2.0
+    }
+
+    /// By how much this peer's hops are slower than the usual voter's.
+    pub fn slowness(&self) -> Duration {
+        self.slack.slowness
+    }
+
+    /// Whether this peer is kept waiting for its processor.
+    pub fn is_short_of_time(&self) -> bool {
+        self.cpu_lag.is_felt()
+    }
+
+    /// How long this many turns at the processor usually keep it waiting.
+    pub fn turns(&self, count: u32) -> Duration {
+        self.cpu_lag.turns(count)
+    }
+
+    /// How many rounds' work falls to one tick, which is more than one if a wait for the processor outlasts a round.
+    pub fn rounds_per_turn(&self) -> usize {
+        1 + self.turns(1).div_duration_f64(self.round) as usize
+    }
+
+    /// From 0 to 1, how nearly the world has stopped while this peer was short of time.
+    pub fn pressure(&self) -> f64 {
+        self.cpu_lag.pressure().max(if self.is_spent() && self.is_behind {
+            SPENT_PRESSURE
+        } else {
+            0.0
+        })
+    }
+
+    /// How far the `head` has fallen behind the timer while every tick was very late.
+    pub fn ground_lost(&self, head: Round) -> Duration {
+        self.cpu_lag.ground_lost(head, self.round)
+    }
+
+    /// What its heartbeats say: its delay, and how many rounds it would skip.
+    pub fn report(&self) -> (u8, u8) {
+        (self.slack.packed_delay(), self.interval.wanted())
+    }
+}
