@@ -1509,7 +1509,7 @@ components:
           properties: { bytes: { type: integer }, total_bytes: { type: integer } }
         retained_bytes: { type: integer }
         round: { type: integer, description: The last one delivered. }
-        rounds_behind: { type: integer, description: How far its links have delivered beyond that. }
+        rounds_behind: { type: integer, description: "How far its links have delivered beyond that, in periods of `round_ms`." }
         round_ms: { type: integer }
         time_ms: { $ref: "#/components/schemas/WorldTime" }
         rules: { type: string, description: "The rules that the world names, which may be empty." }

@@ -121,6 +121,15 @@ impl Clients {
         Some((Receipt { id, position }, fingerprint))
     }
 
+    /// A world time, in periods, that such an event is not before. It is exact unless rounds have ended early.
+    pub fn time_of(&self, client: PeerId, key: Key) -> Option<u64> {
+        let (name, generations) = (name(client, key), &self.memories[kind(key)].generations);
+        generations.iter().rev().find_map(|it| {
+            let round = Round(it.entries[it.place(name).ok()?].timestamp.0 >> 8);
+            Some(it.last.1.saturating_sub(it.last.0.since(round)).max(it.since))
+        })
+    }
+
     /// Whether it remembers every event with this kind of key from a round on.
     pub fn remembers(&self, key: Key, from: Round) -> bool {
         self.memories[kind(key)].horizon < from.max(Round(1))

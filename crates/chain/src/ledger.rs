@@ -402,7 +402,7 @@ impl Ledger {
         counted.extend(self.judge(&carried, known));
         let mut verdicts = counted[set.parcels().len()..].iter();
         carried.retain(|_| verdicts.next() == Some(&true));
-        self.shares.settle(round, &set, lasts.share_of(self.limits.capacity_per_round));
+        self.shares.settle((round, lasts), &set, self.limits.capacity_per_round);
         let mut block =
             Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
         (block.skips, block.chain) = (skips, self.chain);

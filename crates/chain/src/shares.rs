@@ -16,14 +16,14 @@ use serde::{Deserialize, Serialize};
 use crate::change::Slot;
 use crate::params::WINDOW;
 use crate::parcel::ParcelSet;
-use crate::types::Round;
+use crate::types::{Extent, Round};
 
 /// A publisher can have parcels in every open round before it learns that it is in debt.
 const OVERDRAFT_ROUNDS: u64 = WINDOW;
 /// A suspension starts this many rounds later, when nearly all peers know of it. They would
 /// otherwise differ on the cheater's parcels, and contest the rounds between.
 const NOTICE_ROUNDS: u64 = WINDOW / 2;
-/// Five minutes of 100 ms rounds.
+/// Five minutes of 100 ms rounds. One that ends early does not count.
 const SUSPENSION_ROUNDS: u64 = 3000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,8 +71,10 @@ impl Shares {
         self.debts.values().fold(0, |all, debt| all.saturating_add(debt.bytes))
     }
 
-    /// Charges publishers for the parcels that `round` has sealed, and repays `capacity` bytes.
-    pub fn settle(&mut self, round: Round, set: &ParcelSet, capacity: u64) {
+    /// Charges publishers for the parcels that `round` has sealed, and repays its part of a period's `capacity`.
+    pub fn settle(&mut self, (round, lasts): (Round, Extent), set: &ParcelSet, capacity: u64) {
+        let (capacity, early) = (lasts.share_of(capacity), u64::from(!lasts.ends_period()));
+        self.suspensions.values_mut().for_each(|rounds| rounds.end = rounds.end + early);
         self.suspensions.retain(|_, rounds| rounds.end > round);
         for parcels in set.parcels().chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
             let slot = parcels[0].header.name.slot;
@@ -139,14 +141,26 @@ mod tests {
         for round in (1..=400).map(Round) {
             let parcels = if chosen[round.0 as usize] { 8 } else { 0 };
             taken += u64::from(parcels) * 1000;
-            shares.settle(round, &set(round, &[1, 8, parcels]), CAPACITY);
+            shares.settle((round, Extent::default()), &set(round, &[1, 8, parcels]), CAPACITY);
             assert!(shares.may_publish(Slot(0), round + WINDOW));
             chosen.push(shares.may_publish(Slot(2), round + WINDOW));
         }
         let suspended = [0, 1, 2].map(|slot| shares.is_suspended(Slot(slot), Round(400)));
         assert_eq!(suspended, [false, true, false]);
         assert!((400 * CAPACITY / 3..400 * CAPACITY).contains(&taken), "{taken}");
-        shares.settle(Round(3100), &ParcelSet::default(), CAPACITY);
+        shares.settle((Round(3100), Extent::default()), &ParcelSet::default(), CAPACITY);
         assert!(shares.may_publish(Slot(1), Round(3101)));
+    }
+
+    #[test]
+    fn a_suspension_lasts_five_minutes_however_many_rounds_end_early() {
+        let mut shares = Shares::default();
+        shares.suspensions.insert(Slot(0), Round(1)..Round(1 + SUSPENSION_ROUNDS));
+        let is_free = |&round: &Round| {
+            let lasts = if round.0 % 4 == 0 { Extent::rest(0) } else { Extent::part(0, 0) };
+            shares.settle((round, lasts), &ParcelSet::default(), CAPACITY);
+            shares.may_publish(Slot(0), round + 1)
+        };
+        assert_eq!((1..).map(Round).find(is_free).unwrap().0 / 4, SUSPENSION_ROUNDS + 1);
     }
 }

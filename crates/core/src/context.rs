@@ -28,6 +28,7 @@ pub(crate) struct Context {
     /// Whether it asks for rounds to [end early](crate::chain::tempo).
     pub ends_early: bool,
     pub serves_clients: bool,
+    pub has_slow_client: bool,
     pub identity: Identity,
     /// The vote secret of a peer that its world does not name as a voter.
     pub spare_vote_secret: Option<crate::types::VoteSecret>,
@@ -71,6 +72,7 @@ impl Context {
             claimed: None,
             ends_early: false,
             serves_clients: false,
+            has_slow_client: false,
             world,
             identity,
             spare_vote_secret: None,

@@ -28,6 +28,8 @@ pub(crate) struct Replica {
     clock: Clock,
     /// The head that most of its neighbours claim, if that is past its own.
     head_elsewhere: Round,
+    /// How many rounds they say have ever ended early.
+    early_elsewhere: u64,
     /// When it found itself over a window behind that, unless it has come back to within half of one.
     fell_behind: Option<Time>,
     /// The last round that ended while it was holding.
@@ -46,6 +48,7 @@ impl Replica {
             window: Window::new(net, &ledger, cx.me),
             clock: Clock::new(net.now, net.round, (ledger.head + 1, ledger.tempo.early)),
             head_elsewhere: ledger.head,
+            early_elsewhere: 0,
             fell_behind: None,
             held_through: Round(0),
             last_busy_end: Time(0),
@@ -77,6 +80,12 @@ impl Replica {
 
     pub fn head_elsewhere(&self) -> Round {
         self.head_elsewhere
+    }
+
+    /// How many periods the neighbours are past a round that this peer has applied.
+    pub fn periods_behind(&self, round: Round) -> u64 {
+        let early = self.early_elsewhere.saturating_sub(self.ledger.tempo.early);
+        self.head_elsewhere.since(round).saturating_sub(early)
     }
 
     pub fn fell_behind(&self) -> Option<Time> {
@@ -150,8 +159,8 @@ impl Replica {
     }
 
     /// Takes what the neighbours say of the world's head.
-    pub fn note_lag(&mut self, head_elsewhere: Round, fell_behind: Option<Time>) {
-        (self.head_elsewhere, self.fell_behind) = (head_elsewhere, fell_behind);
+    pub fn note_lag(&mut self, (head, early): (Round, u64), fell_behind: Option<Time>) {
+        (self.head_elsewhere, self.early_elsewhere, self.fell_behind) = (head, early, fell_behind);
     }
 
     /// The peer is holding, and so goes on until the rounds that have ended by now are sealed.

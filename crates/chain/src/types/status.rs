@@ -140,7 +140,7 @@ pub struct Status {
     pub position: Position,
     /// The last round that it delivered.
     pub round: Round,
-    /// How many rounds its links have delivered beyond that.
+    /// How far its links have delivered beyond that, in periods of the world's `round_ms`. Rounds that end early share one.
     pub rounds_behind: u64,
     /// How far its logical clock is ahead of its links' median.
     pub clock_error_us: i64,

@@ -35,11 +35,13 @@ struct Use {
     /// No event of this client's calls is earlier. A key of another run's calls has none.
     since: Option<Round>,
     event: Option<(Receipt, [u8; 4])>,
+    /// That event's world time, in periods.
+    time: u64,
 }
 
 pub(super) struct Keys {
     client: PeerId,
-    life_rounds: u64,
+    life_periods: u64,
     recent: BTreeMap<u64, Use>,
     /// Those, oldest first.
     order: VecDeque<u64>,
@@ -52,8 +54,8 @@ pub(super) struct Keys {
 impl Keys {
     pub fn new(client: PeerId, round_ms: u32) -> Self {
         let (recent, order, spent, at_checkpoint) = Default::default();
-        let life_rounds = LIFE_MS / u64::from(round_ms.max(1));
-        Self { client, life_rounds, recent, order, spent, at_checkpoint }
+        let life_periods = LIFE_MS / u64::from(round_ms.max(1));
+        Self { client, life_periods, recent, order, spent, at_checkpoint }
     }
 
     fn entry(&mut self, key: u64) -> &mut Use {
@@ -78,22 +80,24 @@ impl Keys {
         self.recent.entry(key.number()).and_modify(|it| it.since = None);
     }
 
-    pub fn note_event(&mut self, key: u64, receipt: Receipt, fingerprint: [u8; 4]) {
-        self.entry(key).event = Some((receipt, fingerprint));
+    pub fn note_event(&mut self, key: u64, event: (Receipt, [u8; 4]), time: u64) {
+        let entry = self.entry(key);
+        (entry.event, entry.time) = (Some(event), time);
     }
 
     /// The events after this position may have been given up.
     pub fn go_back(&mut self, stands: Position) {
         for it in self.recent.values_mut() {
             it.event.take_if(|it| it.0.position > stands);
+            it.time = if it.event.is_some() { it.time } else { 0 };
         }
         self.at_checkpoint = None;
     }
 
-    /// Judges a key at the end of round `head`, by that round's ledger if there is one.
-    pub fn judge(&self, key: Key, head: Round, ledger: Option<&Ledger>, trust: &Trust) -> Verdict {
+    /// Judges a key at the end of a round, by that round's ledger if there is one. World time is `now` periods.
+    pub fn judge(&self, key: Key, now: u64, ledger: Option<&Ledger>, trust: &Trust) -> Verdict {
         let Key::Chosen(number) = key else { return Verdict::Undelivered };
-        let Use { since, event } = self.recent.get(&number).copied().unwrap_or_default();
+        let Use { since, event, time } = self.recent.get(&number).copied().unwrap_or_default();
         let at_checkpoint = self.at_checkpoint.as_ref().map(|it| (&it.0, &it.1));
         let (table, checksums) =
             ledger.map(|it| (&it.clients, &it.receipt_checksums)).or(at_checkpoint).unzip();
@@ -105,16 +109,15 @@ impl Keys {
             (Receipt { id: it.id, position: it.position, place }, contents)
         });
         // Another run's key may be used again once the world has forgotten it.
-        let binds = |it: &Receipt| match ledger {
+        let time = time.max(table.and_then(|it| it.time_of(self.client, key)).unwrap_or(0));
+        let binds = match ledger {
             _ if since.is_some() || is_spent => true,
             Some(_) if listed.is_some() => true,
-            _ => round_of(it) + self.life_rounds >= head,
+            _ => time + self.life_periods >= now,
         };
         let latest = listed.into_iter().chain(event).max_by_key(|it| it.0.position);
         match (latest, table) {
-            (Some((receipt, contents)), _) if binds(&receipt) => {
-                Verdict::Delivered(receipt, contents)
-            }
+            (Some((receipt, contents)), _) if binds => Verdict::Delivered(receipt, contents),
             _ if is_spent => Verdict::Forgotten,
             (Some(_), _) if ledger.is_none() => Verdict::Open(since),
             (_, None) => Verdict::Open(since),

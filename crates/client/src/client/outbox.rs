@@ -24,6 +24,7 @@ use super::connections::Connections;
 use super::keys::{Keys, Verdict, round_of};
 use super::trust::Trust;
 use super::{Fault, Output, Receipt};
+use crate::stream::Moment;
 use crate::wire::Request;
 use crate::{Bookmark, ConnectionId};
 
@@ -32,8 +33,9 @@ use crate::{Bookmark, ConnectionId};
 const TRY_ANOTHER_AFTER: Duration = Duration::from_secs(3);
 /// A gateway gives out its room anew at each beat.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(400);
-/// How often an event is signed for new rounds, and how long a call lasts if no rounds pass.
-const LIVES: u32 = 3;
+/// How often an event is signed for new rounds, and how long a call lasts if no rounds pass. Where rounds end early it is
+/// signed more often, until the last life would have begun in whole periods.
+const LIVES: u64 = 3;
 const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// What may be on its way, and what may wait. The first can be sent twice a second within a gateway's limit.
 const ROOM_BYTES: (usize, usize) = (256 << 10, 16 << 20);
@@ -60,7 +62,9 @@ struct Entry {
     signed_at: Round,
     /// From this round on, no copy can count that another run signed before the call.
     alone_from: Option<Round>,
-    lives: u32,
+    lives: u64,
+    /// The world time of its latest call.
+    began: u64,
     /// Its key had no event when it was signed, as far as the client has seen since.
     is_undelivered: bool,
     /// No other run's copy can give its key an event before its turn either.
@@ -111,9 +115,10 @@ pub(super) struct Outbox {
     entries: VecDeque<Entry>,
     bytes: usize,
     pub keys: Keys,
-    /// The last round that its reader has proved, and the position there.
+    /// The last round that its reader has proved, and the position and the periods of world time there.
     head: Round,
     position: Position,
+    time: u64,
     /// It has been shown its entries' events up to here.
     seen: Position,
     /// The key and the alias of the last entry that was delivered.
@@ -143,6 +148,7 @@ impl Outbox {
             bytes: 0,
             head: Round(0),
             position: Position(0),
+            time: 0,
             seen: Position(0),
             last_delivered: None,
             ledger_version: LedgerVersion::default(),
@@ -180,7 +186,8 @@ impl Outbox {
             && let Some(entry) = self.entries.iter_mut().find(is_same)
         {
             entry.calls.push_back((ticket, now));
-            (entry.lives, entry.doom, self.bytes) = (0, None, self.bytes + CALL_BYTES);
+            (entry.lives, entry.began, entry.doom) = (0, self.time, None);
+            self.bytes += CALL_BYTES;
             return Ok(ticket);
         }
         let random = prefix(blake3::keyed_hash(&self.seed, &self.tickets.to_le_bytes()).as_bytes());
@@ -195,6 +202,7 @@ impl Outbox {
             signed_at: Round(u64::MAX),
             alone_from: None,
             lives: 0,
+            began: self.time,
             is_undelivered: chosen.is_none(),
             is_new: chosen.is_none(),
             is_only_use: false,
@@ -212,13 +220,13 @@ impl Outbox {
     }
 
     /// Takes any proved event, with the hash of its key.
-    pub fn on_event(&mut self, event: &Event, key: Option<u64>, place: Bookmark) {
+    pub fn on_event(&mut self, event: &Event, key: Option<u64>, (place, at): (Bookmark, Moment)) {
         let Some(key) = key.filter(|_| event.id.broadcaster == self.identity.id()) else { return };
         let post = Post { topic: event.topic.clone(), payload: event.payload.clone() };
         let receipt = Receipt { id: event.id, position: place.position, place };
         let own = self.entries.iter().position(|it| it.key.number() == key);
         if own.is_none_or(|it| self.entries[it].key != Key::Fresh(key)) {
-            self.keys.note_event(key, receipt, post.fingerprint());
+            self.keys.note_event(key, (receipt, post.fingerprint()), at.periods());
         }
         let Some(index) = own.filter(|&it| self.entries[it].signed_at <= round_of(&receipt)) else {
             return;
@@ -235,12 +243,13 @@ impl Outbox {
     }
 
     /// It has been shown all its events from `after` one position up to the end of a round.
-    pub fn on_rounds(&mut self, after: Position, (round, position): (Round, Position)) {
+    pub fn on_rounds(&mut self, after: Position, (round, position, time): (Round, Position, u64)) {
         if after > self.seen {
             self.keys.at_checkpoint = None;
             self.lose_sight();
         }
         (self.head, self.position, self.seen) = (round, position, self.seen.max(position));
+        self.time = time;
     }
 
     /// It will never be shown some rounds that may have delivered what it has signed.
@@ -331,7 +340,8 @@ impl Outbox {
                 // Where rounds end early, a life may be over before the other gateway's turn has come.
                 self.retry_at = Some(Time(0));
                 entry.lives += 1;
-                entry.doom = entry.doom.or((entry.lives >= LIVES).then_some(BUSY));
+                let is_old = self.time >= entry.began + (LIVES - 1) * LIFE_ROUNDS;
+                entry.doom = entry.doom.or((entry.lives >= LIVES && is_old).then_some(BUSY));
                 if std::mem::take(&mut entry.is_only_use) {
                     self.keys.forget_call(entry.key);
                 }
@@ -404,7 +414,7 @@ impl Outbox {
         ledger: Option<&Ledger>,
     ) -> Result<(), Answer> {
         let (entry, head) = (&mut self.entries[index], self.head);
-        match self.keys.judge(entry.key, head, ledger, trust) {
+        match self.keys.judge(entry.key, self.time, ledger, trust) {
             Verdict::Delivered(old, _)
                 if entry.valid_until.is_some() && round_of(&old) < entry.signed_at =>
             {
@@ -412,7 +422,7 @@ impl Outbox {
             }
             Verdict::Delivered(receipt, fingerprint) => {
                 self.keys.note_call(entry.key, round_of(&receipt));
-                self.keys.note_event(entry.key.number(), receipt, fingerprint);
+                self.keys.note_event(entry.key.number(), (receipt, fingerprint), 0);
                 return Err(entry.outcome(receipt, fingerprint));
             }
             Verdict::Forgotten => {

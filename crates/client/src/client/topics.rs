@@ -187,10 +187,11 @@ impl SomeTopics {
                     trust.place(event.position, Some(checksum_of_prefix(round.end.checksum)));
                 let moment = Moment::within(round.end.moments(), event.id.timestamp);
                 hands.cursor.pass(place, moment, Delivery::Event(event.clone()))?;
-                hands.outbox.on_event(&event, key, place);
+                hands.outbox.on_event(&event, key, (place, moment));
             }
         }
-        hands.outbox.on_rounds(after, (head.end.round, head.end.position));
+        let time = Moment::at(head.end.moments().end).periods();
+        hands.outbox.on_rounds(after, (head.end.round, head.end.position, time));
         (following.proved, following.passed) =
             (head.end.round, following.passed.max(head.end.round));
         if following.passed == following.proved {

@@ -148,9 +148,9 @@ impl Whole {
             for (it, &key) in block.events().iter().zip(block.keys.iter()) {
                 let moment = Moment::of(block, it.id.timestamp);
                 cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
-                outbox.on_event(it, key, place(it.position));
+                outbox.on_event(it, key, (place(it.position), moment));
             }
-            outbox.on_rounds(block.after(), (block.round(), block.through()));
+            outbox.on_rounds(block.after(), (block.round(), block.through(), block.time().end));
         }
         if let Some(awaited) = &mut self.awaited {
             awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
@@ -348,7 +348,7 @@ impl Reader for Whole {
         let has_ended = matches!(outcome, Err(Trouble::End(_)));
         let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
         let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
-        hands.outbox.on_rounds(ledger.position, (ledger.head, ledger.position));
+        hands.outbox.on_rounds(ledger.position, (ledger.head, ledger.position, ledger.time));
         if self.hand_out_snapshot(&ledger, hands) {
             hands.cursor.reach_ledger(&ledger)?;
             hands.cursor.hand_out(&mut hands.inbox);

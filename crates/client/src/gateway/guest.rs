@@ -20,6 +20,8 @@ const INPUT_BYTES_PER_S: f64 = (1 << 20) as f64;
 const ROUNDS_PER_HEAD: u64 = 4;
 /// A client that catches up is told how far its gateway has got after so many rounds with no topics.
 const ROUNDS_PER_REPORT: u64 = 256;
+/// A client that loses ground is slow once it has yet to deal with so many seconds of its stream. No path explains that.
+const LONGEST_BACKLOG_S: f64 = 0.75;
 
 /// How far a gateway can take its clients.
 #[derive(Default)]
@@ -46,6 +48,9 @@ pub(super) struct Guest {
     pub fetches: VecDeque<Object>,
     pub sent: u64,
     pub acked: u64,
+    /// What new rounds have taken since it last acknowledged any bytes, and when it was last found to take in less.
+    unacked_news: u64,
+    pub lagged: Option<Time>,
     pub is_queued: bool,
     pub topics: Option<Topics>,
     /// The last round that it has been told of, the last whose slice had events, and that of its last signed head.
@@ -74,6 +79,8 @@ impl Guest {
             fetches: VecDeque::new(),
             sent: 0,
             acked: 0,
+            unacked_news: 0,
+            lagged: None,
             is_queued: false,
             topics: None,
             told: Round(0),
@@ -82,6 +89,22 @@ impl Guest {
             news_bytes: 0,
             news_bytes_per_s: 0.0,
             carried: 0,
+        }
+    }
+
+    pub fn count_news(&mut self, bytes: usize) {
+        self.news_bytes += bytes;
+        self.unacked_news += bytes as u64;
+    }
+
+    /// Takes its word of how many bytes it has dealt with. One that has dealt with none is away, and not slow.
+    pub fn on_ack(&mut self, now: Time, bytes: u64) {
+        let before = std::mem::replace(&mut self.acked, bytes.min(self.sent));
+        let (taken, news) =
+            (self.acked.saturating_sub(before), std::mem::take(&mut self.unacked_news));
+        let backlog_s = (self.sent - self.acked) as f64 / self.news_bytes_per_s;
+        if (1..news).contains(&taken) && backlog_s > LONGEST_BACKLOG_S {
+            self.lagged = Some(now);
         }
     }
 

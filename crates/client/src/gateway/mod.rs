@@ -74,6 +74,8 @@ const CARRIED_PER_BEAT: (usize, usize) = (1200, 1);
 const SIGNED_HEADS: usize = 64;
 /// What a client of some topics is taken to need until it has been measured: 50 kbit/s.
 const TOPICS_BYTES_PER_S: f64 = 6250.0;
+/// A client that has fallen behind counts as slow for this long, unless it goes. A guess.
+const SLOW_FOR: Duration = Duration::from_secs(300);
 /// How many rounds a [`Want::Blocks`] asks for.
 pub const BLOCKS_READ: u32 = 256;
 
@@ -298,6 +300,11 @@ impl Gateway {
         }
     }
 
+    /// Whether a client has lately fallen behind its stream. Fewer rounds would give it fewer proofs to take in.
+    pub fn has_slow_client(&self) -> bool {
+        self.guests.values().filter_map(|it| it.lagged).any(|it| self.now.since(it) < SLOW_FOR)
+    }
+
     fn announce(&mut self, standing: Standing) {
         let bytes = frame(&Reply::Standing(Box::new(standing.clone())));
         if std::mem::replace(&mut self.standing, (standing, bytes.clone())).1 != bytes {
@@ -336,7 +343,7 @@ impl Gateway {
     }
 
     fn on_request(&mut self, id: ConnectionId, request: Request) -> Result<(), Refusal> {
-        let guest = self.guest(id);
+        let (now, guest) = (self.now, self.guest(id));
         match (request, guest.player) {
             (Request::Hello(hello, topics), None) => self.on_hello(id, &hello, topics)?,
             (Request::Hello(..), Some(_)) | (_, None) => return Err(Refusal::Misbehaved),
@@ -354,7 +361,7 @@ impl Gateway {
                 }
                 guest.fetches.push_back(object);
             }
-            (Request::Ack(bytes), _) => guest.acked = bytes.min(guest.sent),
+            (Request::Ack(bytes), _) => guest.on_ack(now, bytes),
             (Request::Publish(bytes), Some((player, _))) => {
                 let event = ClientEvent::parse(bytes).ok().filter(|it| it.client == player);
                 self.on_event(id, event.ok_or(Refusal::Misbehaved)?);

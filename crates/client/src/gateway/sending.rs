@@ -102,7 +102,7 @@ impl Gateway {
                 return false;
             };
             let (is_news, bytes) = (guest.keeps_up(&self.heads), guest.serve(name, entry));
-            guest.news_bytes += bytes.as_ref().filter(|_| is_news).map_or(0, |it| it.len());
+            guest.count_news(bytes.as_ref().filter(|_| is_news).map_or(0, |it| it.len()));
             match bytes {
                 Some(bytes) => self.send(id, bytes),
                 None => self.uplink.spend(SKIPPED_ROUND_BYTES),
@@ -115,7 +115,8 @@ impl Gateway {
     fn send_signed_head(&mut self, id: ConnectionId) {
         let guest = self.guests.get_mut(&id).expect("the caller has found it");
         if let Some(bytes) = guest.take_signed_head(&self.heads) {
-            guest.news_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
+            guest.count_news(bytes.len());
+            guest.news_bytes += PACKET_OVERHEAD_BYTES;
             self.send(id, bytes);
         }
     }

@@ -77,6 +77,11 @@ impl Moment {
         Self((period | (timestamp.0 % (1 << FRACTION_BITS))).max(moments.start).min(moments.end))
     }
 
+    /// In whole periods.
+    pub(crate) fn periods(self) -> u64 {
+        self.0 >> FRACTION_BITS
+    }
+
     /// In whole milliseconds, for rounds of this length.
     pub fn time(self, round_ms: u32) -> Duration {
         let ms = (u128::from(self.0) * u128::from(round_ms)) >> FRACTION_BITS;

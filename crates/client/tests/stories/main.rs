@@ -13,5 +13,6 @@ mod retries;
 mod returns;
 mod runs;
 mod slow_lines;
+mod tempo;
 mod topics;
 mod town;

@@ -38,6 +38,11 @@ impl Peer {
         self.heads.want(is_wanted);
     }
 
+    /// Says whether one of this peer's clients cannot keep up. No round ends early meanwhile.
+    pub fn wait_for_slow_client(&mut self, has_one: bool) {
+        self.cx.has_slow_client = has_one;
+    }
+
     pub(super) fn sign_heads(&mut self) {
         if let Some(replica) = self.replica.as_ref().filter(|_| self.end.is_none()) {
             self.heads

@@ -63,7 +63,7 @@ impl Tempo {
         }
         let said = ledger.wishes.of(ledger.roster.find(cx.me)?.0);
         // Measurements wander, and each word wakes an idle world.
-        let is_out = is_relayed || !cx.ends_early || is_rushed(cx, replica);
+        let is_out = is_relayed || cx.has_slow_client || !cx.ends_early || is_rushed(cx, replica);
         let most = match (is_out, net.budget.is_short_of_time()) {
             (true, _) => 0,
             (_, true) => said / 2,

@@ -18,6 +18,7 @@ use crate::types::{PeerId, Round};
 /// How long a first proof bars its author. It outlasts all rounds that the author can have signed for by then.
 const FIRST_BAR_ROUNDS: u64 = 3 * WINDOW;
 /// How long a later one does, and how long a bar is remembered after its end. A guess: ten minutes of 100 ms rounds.
+/// Those that end early do not count.
 const BAR_ROUNDS: u64 = 6000;
 
 struct Bar {
@@ -25,6 +26,11 @@ struct Bar {
     /// The round of the proof.
     proved: Round,
     until: Round,
+    /// When it is forgotten.
+    expires: Round,
+    is_first: bool,
+    /// How many rounds had ever ended early when it was last reviewed.
+    early: u64,
 }
 
 #[derive(Default)]
@@ -47,7 +53,9 @@ impl Equivocators {
         if news {
             let is_first = !self.0.contains_key(&name.slot);
             let until = round + if is_first { FIRST_BAR_ROUNDS } else { BAR_ROUNDS };
-            self.0.insert(name.slot, Bar { author: parcel.author, proved: round, until });
+            let (author, early, expires) = (parcel.author, ledger.tempo.early, until + BAR_ROUNDS);
+            let bar = Bar { author, proved: round, until, expires, is_first, early };
+            self.0.insert(name.slot, bar);
             let undrafted =
                 window.rounds_mut().filter(|it| !ledger.term(it.round).council.has_ingress());
             undrafted.for_each(|open| open.pool.set_aside_all_of(name.slot));
@@ -57,9 +65,13 @@ impl Equivocators {
 
     /// Forgets bars that ran out long ago, and slots that have changed hands. Call this once a round.
     pub fn review(&mut self, ledger: &Ledger) {
-        self.0.retain(|&slot, &mut Bar { author, until, .. }| {
+        self.0.retain(|&slot, bar| {
+            let before = std::mem::replace(&mut bar.early, ledger.tempo.early);
+            let early = bar.early.saturating_sub(before);
+            bar.expires = bar.expires + early;
+            bar.until = bar.until + if bar.is_first { 0 } else { early };
             let member = ledger.roster.member(slot);
-            ledger.head < until + BAR_ROUNDS && member.is_some_and(|it| it.contact.id == author)
+            ledger.head < bar.expires && member.is_some_and(|it| it.contact.id == bar.author)
         });
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use murmuration_core::params::WINDOW;
-use murmuration_core::wire::{Change, End, Header, Item, Parcel, ParcelId};
+use murmuration_core::wire::{Change, End, Frame, Header, Item, Parcel, ParcelId};
 use murmuration_core::{Block, MAX_PAYLOAD_BYTES, Manifest, Phase, Record, Round};
 
 use crate::forgery::{hand_over, round_under_way};
@@ -156,6 +156,49 @@ fn a_silent_friend_has_whole_periods_in_which_to_return() {
     play(&mut village, 4.0);
     assert_eq!(status(&mut village, 0).members, 4);
     assert!(village.accepts(3, "back") && slowest_ms(&mut village, 0.0) <= 100);
+}
+
+#[test]
+fn a_peer_says_how_many_periods_it_is_behind() {
+    let mut village = brisk_world(4, |_| {});
+    village.houses[3].expired = Some(Vec::new());
+    village.isolate(&[3]);
+    play(&mut village, 40.0);
+    let rounds = status(&mut village, 0).round.since(status(&mut village, 3).round);
+    village.cut.clear();
+    village.forger = Some(Box::new(|_, to, frame| {
+        if to == 3 && matches!(frame, Frame::Message(_)) {
+            *frame = Frame::Ball(0, &[]);
+        }
+    }));
+    play(&mut village, 3.0);
+    let behind = status(&mut village, 3).rounds_behind;
+    assert!(rounds > 800 && (400..460).contains(&behind), "{behind} of {rounds}");
+}
+
+#[test]
+fn an_equivocator_is_barred_for_ten_minutes_however_many_rounds_pass() {
+    let (mut village, liar) = (brisk_world(2, |it| _ = it.followers.insert(1)), 1);
+    village.with(liar, |peer, _| peer.be_liar());
+    village.houses[liar].expired = Some(Vec::new());
+    for _ in 0..2 {
+        village.run(12.0);
+        let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
+        let name = ParcelId { slot: ledger.roster.find(identity(liar).id()).unwrap().0, index: 0 };
+        let round = round_under_way(&mut village, 0) + 2;
+        for fraction in 0..2 {
+            let header = Header { round, name, sequence: 9999, fraction };
+            let parcel = Parcel::sign(&ledger.scope(round).history, &identity(liar), header, &[]);
+            hand_over(&mut village, liar, &[0], &parcel);
+        }
+    }
+    let (head, began) = (status(&mut village, 0).round, village.now);
+    while status(&mut village, 0).round < head + 6200 {
+        village.publish(0, "move").unwrap();
+        village.run(0.02);
+    }
+    assert!(village.now.since(began).as_secs() < 300);
+    assert!(!village.accepts(liar, "too soon"));
 }
 
 #[test]

@@ -94,11 +94,12 @@ impl Catchup {
         // only voter is behind nobody, once it knows its fence.
         let has_say = |link: &&Link| !link.has_no_say;
         let is_sure = !heeds_followers && neighbours.clone().all(|link| link.has_no_say);
-        let heads = |link: &Link| link.alive.then_some(link.heartbeat.head);
+        let heads = |it: &Link| it.alive.then_some((it.heartbeat.head, it.heartbeat.early));
         let by_links = quantile(neighbours.clone().filter(has_say).filter_map(heads), 0.5)
             .or(quantile(neighbours.filter_map(heads), 0.5).filter(|_| !is_sure));
         let by_answers = quantile(self.bootstrap.heads(), 0.5).filter(|_| !is_sure);
-        let head_elsewhere = by_links.or(by_answers).unwrap_or_default().max(ledger.head);
+        let elsewhere = by_links.or(by_answers.map(|head| (head, 0))).unwrap_or_default();
+        let elsewhere @ (head_elsewhere, _) = elsewhere.max((ledger.head, ledger.tempo.early));
         let lag = head_elsewhere.since(ledger.head);
         // Just after a cut, the links that answer may be those that were cut off with this peer.
         let is_returning = replica.fell_behind().is_some() || ledger.head < replica.held_through();
@@ -114,7 +115,7 @@ impl Catchup {
         // A suspect may be evicted in the very next rounds, and would be live only for a moment.
         let is_suspect = ledger.roster.find(cx.me).is_some_and(|(_, me)| me.suspected.is_some());
         let fell_behind = since.filter(|_| to_go + unheard > WINDOW / 2 || is_suspect);
-        replica.note_lag(head_elsewhere, fell_behind);
+        replica.note_lag(elsewhere, fell_behind);
         let ledger = replica.ledger();
         let is_stuck = cx.progress.is_stalled(net);
         let is_lost = by_links.is_none() && !has_been_live && !fence.is_known();
