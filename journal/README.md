@@ -844,3 +844,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
 - [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5820](5820-leaps-under-faults.md) Leaps under faults: a backfill that gave up too soon, and fetched history that was dropped
+- [6200](6200-a-thousand-real-peers-on-one-vote.md) A thousand real peers on one vote
