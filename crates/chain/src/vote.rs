@@ -229,12 +229,14 @@ impl Voter {
         prevote.into_iter().chain(precommit)
     }
 
-    /// What a seat of this `memory` signs with one of those votes.
+    /// What a seat of this `memory` signs with one of those votes, or with its release. Only one of its runs is sure in a
+    /// round, and no other backs a set. So a log that names that set is right about it, however old it is.
     pub fn claim(&self, vote: (Attempt, Step, Digest), memory: Memory) -> Memory {
         let is_for = |digest| memory == Memory::Sure && vote == (0, Step::Prevote, digest);
         match self.promise {
             Promise::Holds(digest) if is_for(digest) => Memory::Holding,
             Promise::Backs(digest) if is_for(digest) => Memory::Backing,
+            _ if vote.1 == Step::Release && self.backed() == Some(vote.2) => Memory::Sure,
             _ => memory,
         }
     }

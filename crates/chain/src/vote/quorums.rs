@@ -86,12 +86,10 @@ impl Thresholds {
 
     /// How many seats must back a set for a fast proof, which may be more than there are: p. It is the least
     /// with which any quorum, whatever its memories and however it is divided, can release all sets but one.
+    /// Seats are sure of the sets that they back, so the worst case is two halves of a quorum that back one each.
     pub fn fast_quorum(self) -> usize {
-        let shared = self.seats + self.liars + 1;
-        let for_undoubted = (shared + self.rollbacks).saturating_sub(self.quorum().div_ceil(2));
-        let for_doubtful = self.quorum() + self.wary_quorum() / 2;
-        let for_blank = shared.saturating_sub(self.blocking().div_ceil(2));
-        for_undoubted.max(for_doubtful).max(for_blank)
+        let halves = self.quorum().min(self.blocking() + self.rollbacks).div_ceil(2);
+        (self.seats + self.liars + self.rollbacks + 1).saturating_sub(halves)
     }
 
     /// Whether these votes, one from each of some seats, are a certificate.

@@ -141,10 +141,9 @@ fn seats_whose_pools_were_filled_still_get_a_set_that_others_hold_with_no_certif
     village.assert_one_world(others.into_iter());
 }
 
-/// Either set may have a fast proof, if the blank seats have forgotten enough (journal 5800).
+/// So many are blank that a certificate needs every seat.
 #[test]
-#[should_panic(expected = "the world holds with every seat running")]
-fn known_issue_copied_logs_that_hold_two_sets_hold_a_rebooted_world() {
+fn a_rebooted_world_goes_on_although_copied_logs_hold_two_sets() {
     let (mut village, hubs, others) = town(LedgerVersion::NEWEST);
     village.houses.iter_mut().for_each(|it| it.expired = Some(Vec::new()));
     let [left, right] = divide(&mut village, &hubs, &others);

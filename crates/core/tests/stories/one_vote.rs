@@ -12,7 +12,7 @@ use crate::forgery::tell;
 use crate::steps::status;
 use crate::village::Village;
 
-/// Of these 37 are a quorum, 47 after a reboot, and 60 a fast one.
+/// Of these 37 are a quorum, 47 after a reboot, and 55 a fast one.
 const SIZE: usize = 66;
 /// What is left of a frame that is lost.
 pub const LOST: Frame = Frame::Have(Round(0), Vec::new());
@@ -198,7 +198,7 @@ fn seats_that_hold_two_sets_release_each_other_after_losing_a_third_or_after_a_p
     }
 }
 
-/// The 66 bear 6 liars, and a release takes 14 seats.
+/// The 66 bear 6 liars, and a release takes 19 seats.
 #[test]
 fn a_seat_checks_few_sums_of_dissent_and_only_enough_true_ones_release_it() {
     let (mut village, _, others) = town(LedgerVersion::NEWEST);
@@ -230,7 +230,7 @@ fn a_seat_checks_few_sums_of_dissent_and_only_enough_true_ones_release_it() {
         Statement { round, span: Span::ONE, step: Step::Release, digest: Digest::NONE, ..held };
     let sign =
         |&it: &usize| village.with(it, |peer, _| peer.sign_vote(statement, Memory::Sure)).unwrap();
-    let dissent = Vec::from_iter(others[20..34].iter().map(sign));
+    let dissent = Vec::from_iter(others[20..39].iter().map(sign));
     let sum = |signed: &[Sum], listed: &[Sum]| Sum {
         statement,
         signers: Signers::pack(listed.iter().flat_map(|it| it.signers.unpack(SIZE).unwrap()))

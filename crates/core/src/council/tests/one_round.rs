@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use super::one_seat::{Disk, Fact, Input, Machine, Size, Votes};
 use crate::vote::{Memory, Step, Thresholds, Turnout};
 
-/// A council, and what befalls it. Every honest seat may also crash and restart, any number of times.
+/// A council, and what befalls it. Every honest seat may also crash and restart any number of times, even from a full copy.
 #[derive(Clone, Copy, Debug)]
 struct Case {
     council: Thresholds,
@@ -409,49 +409,48 @@ fn mixes<const N: usize>(seats: usize) -> Vec<[usize; N]> {
     })
 }
 
-/// Whether a quorum releases one of two sets. It has so many seats of each memory from `Sure` on, and these
-/// back the first set. At worst all others back the second, but for the blank ones, which back nothing.
-fn releases_one(council: Thresholds, all: [usize; 4], first: [usize; 3]) -> bool {
-    let second = [0, 1, 2].map(|it| all[it] - first[it]);
-    let releases = |[sure, restarted, doubtful]: [usize; 3]| {
-        council.is_release(Turnout([0, 0, sure, restarted, doubtful, all[3]]))
-    };
-    releases(first) || releases(second)
+/// Whether some seats, if they are a quorum, release one of two sets. So many back the first, and so many the second.
+/// The rest back neither, and have each memory from `Sure` on. A backer's other votes can only have a worse memory.
+fn releases_one(
+    council: Thresholds,
+    [first, second, sure, restarted, doubtful, blank]: [usize; 6],
+) -> bool {
+    let with = |backers: usize| Turnout([0, 0, sure + backers, restarted, doubtful, blank]);
+    !council.is_quorum(with(first + second)) || council.is_release(with(first.max(second)))
 }
 
 /// Fast proofs thus cost no progress: whoever could go on without them still can.
 #[test]
 fn any_quorum_can_release_all_sets_but_one() {
     let small = councils(Thresholds { seats: 19, liars: 3, rollbacks: 2 }).map(|it| it.council);
+    let mixes = Vec::from_iter((0..=19).map(mixes::<6>));
     for council in small.filter(has_fast_proofs) {
-        for all @ [sure, restarted, doubtful, blank] in mixes::<4>(council.seats) {
-            if council.is_quorum(Turnout([0, 0, sure, restarted, doubtful, blank])) {
-                for (a, b) in (0..=sure).flat_map(|a| (0..=restarted).map(move |b| (a, b))) {
-                    let is_stuck = |c| !releases_one(council, all, [a, b, c]);
-                    assert!(!(0..=doubtful).any(is_stuck), "stuck: {council:?} with {all:?}");
-                }
-            }
+        for &seats in &mixes[council.seats] {
+            assert!(releases_one(council, seats), "stuck: {council:?} with {seats:?}");
         }
     }
 }
 
-/// After losing all but a quorum, after a reboot of every machine, and with as many empty disks as are borne.
+/// After losing all but a quorum, after a reboot of every machine, and with as many blank disks as are borne.
 #[test]
 fn the_least_quorums_of_large_councils_can_release_one_of_two_halves() {
     for seats in 65..=crate::params::MAX_SEATS {
         for (liars, rollbacks) in [(0, 0), (seats / 10, 1), (seats * 11 / 64, 1), (seats / 10, 9)] {
             let council = Thresholds { seats, liars, rollbacks };
             let (quorum, logged) = (council.quorum(), seats + liars + 1 - council.quorum());
-            assert!(has_fast_proofs(&council) || rollbacks > 1, "{council:?}");
-            for all in [
-                [quorum, 0, 0, 0],
-                [0, quorum, council.grown_quorum() - quorum, 0],
-                [0, 0, council.wary_quorum(), 0],
-                [0, 0, logged, seats - logged],
-            ] {
-                let halves = [all[0] / 2, all[1] / 2, all[2].div_ceil(2)];
-                let goes_on = releases_one(council, all, halves) || !has_fast_proofs(&council);
-                assert!(goes_on, "stuck: {council:?} with {all:?}");
+            assert!(has_fast_proofs(&council), "{council:?}");
+            for backers in 0..=quorum {
+                let (first, second) = (backers / 2, backers.div_ceil(2));
+                let up_to = |all: usize| all.saturating_sub(backers);
+                for [sure, restarted, doubtful, blank] in [
+                    [up_to(quorum), 0, 0, 0],
+                    [0, up_to(quorum), council.grown_quorum() - quorum, 0],
+                    [0, 0, up_to(council.wary_quorum()), 0],
+                    [0, 0, up_to(logged), seats - logged.max(backers)],
+                ] {
+                    let all = [first, second, sure, restarted, doubtful, blank];
+                    assert!(releases_one(council, all), "stuck: {council:?} with {all:?}");
+                }
             }
         }
     }

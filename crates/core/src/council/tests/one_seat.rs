@@ -34,10 +34,12 @@ pub struct Size {
 /// What a seat finds when it restarts, from the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Disk {
+    /// A copy that lacks nothing. The seat signs as blank, but has not forgotten.
+    Copied,
     Intact,
     Emptied,
-    /// A copy from before the round, which the seat doubts. Certificates never expire, so the seat can go
-    /// on from there to whatever a later copy held.
+    /// A copy from before the round, which the seat doubts. Certificates never expire, so the seat can go on from
+    /// there to whatever a later copy held. It cannot back again, but it could send that release when it did.
     Doubted,
     /// The same, but the seat takes it for current.
     RolledBack,
@@ -149,13 +151,15 @@ impl Driven {
 
     fn restart(&mut self, disk: Disk) {
         self.unsynced.clear();
-        if disk != Disk::Intact {
+        if disk > Disk::Intact {
             self.synced.clear();
-            self.logged_from = (disk != Disk::Emptied).then_some(Round(0));
+        }
+        if disk != Disk::Intact {
+            self.logged_from = (disk > Disk::Emptied).then_some(Round(0));
         }
         let whole_from = match disk {
             Disk::Intact => self.fence.whole_from,
-            Disk::Emptied | Disk::Doubted => None,
+            Disk::Copied | Disk::Emptied | Disk::Doubted => None,
             Disk::RolledBack => Some(Round(0)),
         };
         (self.seat, self.fence) = (Seat::new(0, ROUND, NOW), Fence::new(0));
@@ -229,7 +233,8 @@ impl Machine {
         let sets = Vec::from_iter((0..size.sets as u64).map(set).map(Arc::new));
         let mut inputs = vec![Input::Note, Input::Sync];
         inputs.extend(
-            [Disk::Intact, Disk::Emptied, Disk::Doubted, Disk::RolledBack].map(Input::Restart),
+            [Disk::Copied, Disk::Intact, Disk::Emptied, Disk::Doubted, Disk::RolledBack]
+                .map(Input::Restart),
         );
         inputs.extend((0..size.sets).flat_map(|it| [Input::PrevoteSet(it), Input::GoAhead(it)]));
         let backed = (0..size.sets).filter(|_| size.backs);
@@ -319,7 +324,7 @@ impl Machine {
     /// Checks that no vote that a seat sends can later pass for one that its log has forgotten.
     fn check_recall(&self, state: &Driven) {
         for &input in &self.inputs {
-            let is_lost = matches!(input, Input::Restart(disk) if disk != Disk::Intact);
+            let is_lost = matches!(input, Input::Restart(disk) if disk > Disk::Intact);
             let (before, after) = (&state.seat, self.after(state, input).seat);
             for (attempt, step, _) in state.sends() {
                 assert!(before.may_have_sent(attempt, step), "false alarm: {:?}", state.key());
@@ -390,12 +395,12 @@ impl Machine {
         }
     }
 
-    /// Checks that a seat which knows no certificate of prevotes dissents from every set but one, and from
-    /// that too if its disk has been emptied.
+    /// Checks that a seat which knows no certificate of prevotes dissents from every set, or is sure of the one that it backs.
     fn check_release(&self, state: &mut Driven, attempt: Attempt) {
         let backed = state.seat.voter().backed();
-        let releases = state.will_send((attempt, Step::Release, backed.unwrap_or(Digest::NONE)));
-        let is_blank = state.fence.memory(ROUND) == Memory::Blank;
-        assert!(releases && !(is_blank && backed.is_some()), "stuck: {:?}", state.key());
+        let release = (attempt, Step::Release, backed.unwrap_or(Digest::NONE));
+        let releases = state.will_send(release);
+        let is_sure = state.claim(release) == Memory::Sure;
+        assert!(releases && (is_sure || backed.is_none()), "stuck: {:?}", state.key());
     }
 }
