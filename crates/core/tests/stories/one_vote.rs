@@ -86,6 +86,34 @@ fn a_calm_world_signs_no_precommit_and_one_without_a_fifth_of_its_seats_holds_no
     village.assert_one_world(0..SIZE);
 }
 
+/// A fifth of the seats are late once, in a world whose heartbeats ask to skip half of the rounds.
+#[test]
+fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
+    let (mut village, _, others) = town(LedgerVersion::NEWEST);
+    let mut votes_in = |rounds: usize, late: &[usize]| {
+        let votes = Rc::new(RefCell::new(BTreeSet::new()));
+        let (noted, late) = (votes.clone(), late.to_vec());
+        village.forger = Some(Box::new(move |from, _, frame| match frame {
+            Frame::Heartbeat(heartbeat) => heartbeat.skips = 128,
+            Frame::Message(Message::Vote { .. }) if late.contains(&from) => *frame = LOST,
+            Frame::Message(Message::Vote { vote, .. }) => {
+                noted.borrow_mut().insert((vote.statement.step, memory_of(vote)));
+            }
+            _ => {}
+        }));
+        trade(&mut village, &others[..1], rounds);
+        let votes = votes.take();
+        [(Step::Prevote, Memory::Holding), (Step::Precommit, Memory::Sure)]
+            .map(|it| votes.contains(&it))
+    };
+    votes_in(10, &[]);
+    votes_in(4, &others[37..]);
+    votes_in(20, &[]);
+    assert_eq!(votes_in(20, &[]), [false, true]);
+    votes_in(40, &[]);
+    assert_eq!(votes_in(20, &[]), [true, false]);
+}
+
 /// No seat sees a certificate, the publisher is gone, and the next attempts are offered the empty set.
 #[test]
 fn a_set_that_one_hub_has_sealed_unseen_is_sealed_by_the_rest_even_after_a_power_cut() {

@@ -9,8 +9,8 @@
 //! | Mostly there | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
-//! Only the last can lose time, and it ends with the first round that does. The second is the most work, so a slow
-//! world does without it. Journal 5001 has the runs.
+//! Only the last can lose time, and it ends with the first round that does. Only the second is more work than two
+//! votes, so a crowded world takes the first in its place. Journals 5001 and 6100 have the runs.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use super::{Count, Exchange};
 use crate::chain::council::{Notary, Term};
 use crate::chain::sum::{Statement, Sum};
 use crate::net::Net;
+use crate::params::WINDOW;
 use crate::types::{PeerId, Time};
 use crate::vote::{Memory, Step};
 use crate::wire::Message;
@@ -28,6 +29,8 @@ const MISSED_OF_EIGHT: u32 = 2;
 /// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
 /// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
 const PROBATION_ROUNDS: [u32; 2] = [16, 128];
+/// A crowded world has more to gain, and waits only until seats hold their sets again after a contested round.
+const CROWDED_PROBATION_ROUNDS: u32 = WINDOW as u32;
 /// Seats are asked to hold their sets at least so many rounds before that.
 const NOTICE_ROUNDS: u32 = 6;
 /// Backers are punctual if they follow a quorum no later than they lately have, plus this share of a round.
@@ -71,9 +74,8 @@ pub(super) struct Race {
 impl Count {
     /// Whether late prevotes are worth passing on, since they may yet make a fast proof.
     pub(super) fn is_racing(&self, net: &Net) -> bool {
-        self.race.is_some_and(|it| !it.is_over)
-            && !net.budget.is_world_slow()
-            && !net.budget.is_crowded()
+        self.race
+            .is_some_and(|it| !it.is_over && (it.deadline.is_some() || !net.budget.is_crowded()))
     }
 
     /// When the certificate that it keeps back must go.
@@ -157,6 +159,9 @@ impl Exchange {
             record.probation = if is_missed { renewed } else { record.probation.saturating_sub(1) };
             race.is_over = true;
         }
+        if net.budget.is_crowded() {
+            record.probation = record.probation.min(CROWDED_PROBATION_ROUNDS);
+        }
         if term.has_fast_proofs() && term.council.has_ingress() {
             let word = Message::Hold(self.asks_to_hold(net));
             let clients =
@@ -169,7 +174,6 @@ impl Exchange {
     pub fn asks_to_hold(&self, net: &Net) -> bool {
         let Record { missed, probation, .. } = self.record;
         missed.count_ones() <= MISSED_OF_EIGHT
-            && (!net.budget.is_world_slow() || probation <= NOTICE_ROUNDS)
-            && !net.budget.is_crowded()
+            && (!net.budget.is_crowded() || probation <= NOTICE_ROUNDS)
     }
 }
