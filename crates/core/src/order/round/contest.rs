@@ -131,7 +131,7 @@ impl OpenRound {
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
             && (seat.is_nearly_overdue(net.now)
-                || (!net.has_hubs && seat.is_overdue(net.now, timing.patience * 3 / 4))
+                || (net.has_slow_relay() && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
