@@ -134,10 +134,14 @@ impl Voting {
         let (net, stable_age) = (&mut cx.net, cx.timing.stable_age);
         let current = clock.read(net.now).0;
         let unsettled = spread.watch(net, window, ledger, current);
-        for open in window.rounds_before_mut(current).filter(|open| open.ended.is_none()) {
-            // A clock that jumped says nothing of how long the round has been over.
-            let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
-            open.ended = Some(clock.end_of(open.round).max(earliest));
+        let mut last_end = None;
+        for open in window.rounds_before_mut(current) {
+            if open.ended.is_none() {
+                // A clock that jumped says nothing of how long the round has been over.
+                let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
+                (open.began, open.ended) = (last_end, Some(clock.end_of(open.round).max(earliest)));
+            }
+            last_end = open.ended;
         }
         let is_young = |it: &OpenRound| !it.is_stable(net.now, stable_age);
         if window.is_postponed(ledger.head + 1, net.now, stable_age)

@@ -102,7 +102,9 @@ impl OpenRound {
     /// then has its own parcels and gossip has yet to mend, so seats prevote the empty set, which needs
     /// no suggestion. The round's calls are by then too old to expire, and are stamped again.
     pub(super) fn follows_a_cut(&mut self, net: &Net) -> bool {
-        let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
+        // The round in which this peer's clock waited out the cut had long ended for a side that was a round ahead.
+        let due = self.ended.into_iter().chain(self.began.map(|it| it + net.round)).min();
+        let age = due.map_or(Duration::ZERO, |due| net.now.since(due));
         self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
             age.saturating_sub(seat.waited(net.now)) > net.duration(timeouts::ABANDON_ROUND)
         })
