@@ -1,18 +1,45 @@
 # The journal
 
-One entry for each decision that had a real alternative: the problem, the options with their numbers, and what failed.
-Entries are records, and are not rewritten when the code moves on. This index says which still hold.
+The journal has one entry for each decision that had a real alternative, and one for each bug. An entry gives the problem, the options with their numbers, and what failed.
+Entries are records, and are not rewritten when the code moves on, so this index says which still hold.
 
-**The protocol has had three forms.** It began as EpTO as published (01, 02). Then each peer sealed rounds by a vote among a private
-sample of 32, its *jury* (10 to 70). That could be split by delays alone (82), and a council replaced it. So in entries up to 70, and in 80 to 84, the latencies and
-costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md) has the council's.
+## The decisions that shape today's system
 
-**Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
-[90](90-layout.md) has the table, and [the glossary](../docs/glossary.md) has today's words.
+| Decision | Entries |
+|---|---|
+| The order is agreed round by round, since EpTO's ageing of events can skip one silently. | [02](02-textbook-failures.md), [10](10-sealed-rounds.md) |
+| A committee drawn by lot finalises each round, since delays alone could split a sampled vote. | [82](82-a-hostile-network.md), [72](72-the-council.md) |
+| One vote races Tendermint's two, and the first to finish is final. | [5000](5000-the-rules-of-one-vote.md), [5001](5001-racing-the-two-votes.md) |
+| Each peer steers its clock by its neighbours' median, so that no single peer can move it. | [14](14-clock.md) |
+| Aggregators on strong lines propose each round and add up its votes. | [112](112-hubs-and-drafts.md), [114](114-roles-follow-lines.md) |
+| Events travel down trees, and only their names are gossiped. | [113](113-trees.md), [5300](5300-seats-near-the-top.md) |
+| Small worlds end their rounds early, with no setting. | [5400](5400-rounds-that-end-early.md) |
+| Lateness is not failure, and a slower world does less work. | [1002](1002-lateness-is-not-failure.md), [1003](1003-a-slower-world-does-less-work.md), [5200](5200-the-interval-follows-the-processor.md) |
+| Overload is met with fair shares, and nobody is muted. | [106](106-gangs-and-fair-shares.md) |
+| Peers speak plain QUIC, with their own datagrams beside it, and need no hidden server. | [41](41-transport.md), [1220](1220-datagrams-beside-quic.md), [108](108-no-hidden-server.md) |
+| The log is our own format, and not an embedded store. | [40](40-log.md) |
+| A newcomer trusts only its ticket, its player or the owner's seed peers. | [100](100-roots-of-trust.md), [1260](1260-trustees-and-handovers.md) |
+| A peer that is far behind starts at the newest snapshot, whose hash is in the order. | [103](103-sealed-snapshots.md), [5600](5600-leaping-to-a-snapshot.md) |
+| Only the owner can restart a world that has lost its quorum, and every reader is told what that gave up. | [97](97-recovery.md), [102](102-histories.md) |
+| The ledger has versions, so a world is upgraded while it runs. | [1280](1280-versions-of-the-ledger.md) |
+| Idempotency keys are in the order, so they outlast a disk. | [94](94-keys.md) |
+| A reader resumes by one opaque bookmark. | [1024](1024-one-opaque-place.md) |
+| Light clients go through gateways, and check signed heads. | [1340](1340-clients-and-gateways.md), [1361](1361-signed-heads.md) |
+| A world carries its rules as one WebAssembly module, which meters itself. | [4700](4700-a-world-carries-its-rules.md), [4300](4300-a-module-that-limits-itself.md), [4400](4400-one-engine-on-a-module.md) |
+| A game's state is a Merkle tree whose copies share nodes. | [4301](4301-the-store.md) |
+| The simulator and the daemon drive one core, and an independent checker judges both. | [55](55-simulator.md), [50](50-checker.md), [4201](4201-a-truer-yardstick.md) |
 
-**Rejected code.** A rejected design is kept in the history of `main`, and its entry gives the commit. Four older ones are lost: those of 1800, 1820 and 1880, and the 8 ticks of 1821.
+[4900](4900-where-the-time-goes.md) shows where the time goes among 5,000 real peers, and [5500](5500-cold-caches.md) where one peer's processor time goes.
 
-**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113. [4900](4900-where-the-time-goes.md) shows where the time goes among 5,000 real peers.
+## Reading older entries
+
+**The protocol has had three forms.** It began as EpTO as published (01, 02), which is the first version, commit `ed23ad7`. Then each peer finalised rounds by a vote among a private sample of 32, its *jury* (10 to 70).
+Delays alone could split such a vote (82), so a committee replaced it. The latencies and costs in entries up to 70, and in 80 to 84, are those of the sampled vote. [The benchmarks](../docs/benchmarks.md) have today's.
+
+**Entries use the code's words,** such as council, seat, hub and parcel, and [the glossary](../docs/glossary.md) gives the manual's word for each. [90](90-layout.md) translates the still older words of the first entries.
+
+**Commits are named by hash,** since the repository has no tags and no branch but `main`. A rejected design is kept in that history, and its entry gives the commit.
+The code of four older ones is lost: the echo of [1800](1800-a-starved-router.md), the curve arithmetic of [1820](1820-our-own-curves.md) and [1880](1880-what-a-page-spends.md), and the 8 ticks of [1821](1821-many-small-cuts.md).
 
 ## The order and the vote
 
@@ -208,7 +235,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 ## Bugs
 
-From entry 200 on, each file that is not listed above is one bug: how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
+Each of these entries is one bug: how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
 Where these disagree with an earlier entry, they hold. [199](199-features-that-were-left-out.md) names the features that were left out to make room for them.
 
 ### Disks, backups and founding
@@ -814,33 +841,39 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [4101](4101-no-reader-passes-a-lost-gap.md) The read after a `lost` gap fails
 - [4102](4102-a-time-in-the-place.md) A place holds the time that its reader was told. It closes 2307 and 2650, and settles 1024
 - [4103](4103-late-retries-and-commits.md) A late retry makes no second event, and a commit names its generation
+
+## Recent entries
+
+These are decisions, measurements and bugs, and they hold unless a later one says otherwise. A new entry gets a line at the end.
+
 - [4200](4200-a-storm-that-outlasted-its-cause.md) A late certificate started a storm that outlasted its cause
 - [4201](4201-a-truer-yardstick.md) Stage timings, two faults of the simulator, hubs in the gate, and a fit to a machine of 32 cores
 - [4202](4202-keeping-a-starved-peer-level.md) Keeping a starved peer level, and why abstaining is live
 - [4203](4203-what-only-this-peer-can-send.md) What only this peer can send goes first, and the cures that were rejected
-- [5400](5400-rounds-that-end-early.md) Rounds that end early: small worlds answer in four paths, with no setting
+- [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
 - [4850](4850-a-share-with-no-locks.md) On a share with no locks, a writer holds a claim
 - [4851](4851-places-gaps-and-early-files.md) What was left at the edges of places, gaps, pages and early files
-- [4800](4800-a-model-of-the-rules.md) The ordeal plays the stream on a model of the rules, and what that found
-- [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen
 - [4910](4910-trying-to-split-a-module.md) Trying to split a world that has a module: one hash for a position, put-off moves over HTTP, and a checked cache
+- [4950](4950-faults-at-the-screen.md) Entries that no rule could use, and other faults that real programs met at the screen
 - [5000](5000-the-rules-of-one-vote.md) The rules of one vote: nine tenths back a set, a quorum holds it, and sums of dissent release a seat
 - [5001](5001-racing-the-two-votes.md) Racing a fast proof against the two votes, and what coded pieces would add
-- [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
-- [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
-- [5300](5300-seats-near-the-top.md) Hubs introduce seats to parents near the top of the trees, and parcels leave at once
-- [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
+- [5100](5100-a-start-that-never-ended.md) A start that never ended: a storm of votes and one of hellos
+- [5101](5101-which-rescues-pay.md) Which rescues of a vote pay, and why there is no single ladder yet
 - [5200](5200-the-interval-follows-the-processor.md) The interval follows the wait for the processor, and a new load starts slowly
 - [5201](5201-a-wave-of-joins.md) Sponsors pace a wave of joins by the crowd that they see
 - [5202](5202-retries-after-a-hold.md) Letting retries after a hold wait was tried, and taken back
+- [5300](5300-seats-near-the-top.md) Hubs introduce seats to parents near the top of the trees, and parcels leave at once
+- [5301](5301-what-a-hub-spends.md) What a hub spends under one vote: fewer sums, and the jobs that were not split
+- [5400](5400-rounds-that-end-early.md) Rounds that end early: small worlds answer in four paths, with no setting
 - [5600](5600-leaping-to-a-snapshot.md) A peer leaps to the newest snapshot, and fetches its history afterwards
 - [5601](5601-fetching-what-changed.md) A snapshot is rebuilt from an older one, and nothing drops a download
 - [5602](5602-keys-are-written-once.md) A checkpoint leaves out the keys of the one before
+- [5700](5700-cursors-of-other-histories.md) A cursor names its rules and its history, an outbox outlasts its first line, and a skipped field
+- [5701](5701-a-rule-of-a-thousand-million-steps.md) A rule has a thousand million steps at the same rates, and no field outgrows the rules
 - [5702](5702-a-slow-swarm-and-long-frames.md) A swarm's load began before its peers had their module, and what was tried for a rule's time and long frames
 - [5703](5703-asking-history.md) Asking history: where a replay gets its events, its cursor, and the archive
 - [5800](5800-attacking-one-vote.md) Attacking one vote: it stayed safe, and seats that hold many sets or an unfetchable one stalled it
-- [5100](5100-a-start-that-never-ended.md) A start that never ended: a storm of votes and one of hellos
-- [5101](5101-which-rescues-pay.md) Which rescues of a vote pay, and why there is no single ladder yet
-- [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
-- [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5820](5820-leaps-under-faults.md) Leaps under faults: a backfill that gave up too soon, and fetched history that was dropped
+- [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
+- [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
+- [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
