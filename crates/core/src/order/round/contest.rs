@@ -102,7 +102,9 @@ impl OpenRound {
     /// then has its own parcels and gossip has yet to mend, so seats prevote the empty set, which needs
     /// no suggestion. The round's calls are by then too old to expire, and are stamped again.
     pub(super) fn follows_a_cut(&mut self, net: &Net) -> bool {
-        let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
+        // The round in which this peer's clock waited out the cut had long ended for a side that was a round ahead.
+        let due = self.ended.into_iter().chain(self.began.map(|it| it + net.round)).min();
+        let age = due.map_or(Duration::ZERO, |due| net.now.since(due));
         self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
             age.saturating_sub(seat.waited(net.now)) > net.duration(timeouts::ABANDON_ROUND)
         })
@@ -131,7 +133,7 @@ impl OpenRound {
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
             && (seat.is_nearly_overdue(net.now)
-                || (!net.has_hubs && seat.is_overdue(net.now, timing.patience * 3 / 4))
+                || (net.has_slow_relay() && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
