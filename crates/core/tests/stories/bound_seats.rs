@@ -9,7 +9,7 @@ use murmuration_core::wire::{Frame, Message, SUGGESTION_INDEX, Sum};
 use murmuration_core::{LedgerVersion, Record, Round};
 
 use crate::forgery::{round_under_way, tell};
-use crate::hubs::{draft, link, sign};
+use crate::hubs::{draft, draft_for, link, sign};
 use crate::one_vote::{LOST, divide, town, trade};
 use crate::steps::status;
 use crate::village::Village;
@@ -73,6 +73,39 @@ fn seats_that_hold_many_sets_are_released_although_no_collector_passes_their_dis
     hubs.iter().chain(gone).for_each(|&it| village.cut_power(it));
     assert!(gets_past(&mut village, left[0], round + 3, 10));
     village.assert_one_world(left.iter().copied());
+}
+
+/// Every hub lies, and has each of its seats hold a set that no other has. So no two releases add up.
+#[test]
+fn seats_that_each_hold_a_set_of_their_own_are_released() {
+    let mut village = Village::on_strong_lines(66, 0, |_| {});
+    let (hubs, others) = warm_up(&mut village);
+    let round = round_under_way(&mut village, others[0]) + 1;
+    let held = Rc::new(RefCell::new(BTreeSet::new()));
+    let (noted, gang) = (held.clone(), hubs.clone());
+    village.forger = Some(Box::new(move |from, _, frame| match frame {
+        Frame::Message(Message::Vote { vote, .. })
+            if vote.signers.unpack(66).unwrap()[0].memory == Memory::Holding =>
+        {
+            noted.borrow_mut().insert(vote.statement.digest);
+        }
+        Frame::Ball(..) | Frame::Have(..) => *frame = LOST,
+        Frame::Message(_) if gang.contains(&from) => *frame = LOST,
+        _ => {}
+    }));
+    for (&seat, index) in others.iter().zip(0..) {
+        let liar = hubs[index as usize % hubs.len()];
+        let parcel = sign(&mut village, liar, (round, index / hubs.len() as u32), b"drafted");
+        link(&mut village, liar, seat);
+        tell(&mut village, liar, seat, &Frame::Ball(1, &parcel.bytes));
+        draft_for(&mut village, &hubs, seat, &parcel);
+    }
+    village.run(0.3);
+    assert!(held.borrow().len() >= others.len(), "{} sets are held", held.borrow().len());
+    hubs.iter().for_each(|&it| village.cut_power(it));
+    village.forger = None;
+    assert!(gets_past(&mut village, others[0], round, 8));
+    village.assert_one_world(others.into_iter());
 }
 
 /// All back the hubs' draft, its parcel reaches eleven seats, and the first prevotes are lost. No quorum can do without

@@ -66,9 +66,16 @@ pub fn sign(
 
 /// Has all the hubs draft a set of one parcel, before their own peers can draft another.
 pub fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
+    for hub in hubs.chunks(1) {
+        (0..SIZE).for_each(|seat| draft_for(village, hub, seat, parcel));
+    }
+}
+
+/// The same for one seat.
+pub fn draft_for(village: &mut Village, hubs: &[usize], seat: usize, parcel: &Parcel) {
     let (round, digest) = (parcel.header.round, Digest(blake3::hash(&parcel.hash).into()));
     let part = DraftPart { round, digest, count: 1, names: vec![parcel.header.name] };
-    for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {
+    for &hub in hubs {
         tell(village, hub, seat, &Frame::Message(Message::Draft(part.clone())));
     }
 }
