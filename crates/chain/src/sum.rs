@@ -18,6 +18,9 @@ const MEMORY_CODES: [Memory; 6] = {
     [Sure, Restarted, Doubtful, Blank, Holding, Backing]
 };
 
+/// In a group's first byte, says that its gaps leave out the seats that hold the set. Older proofs have a zero there.
+const SKIPS_HOLDERS: u8 = 1 << 6;
+
 /// Names the history from which a council was drawn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
@@ -165,7 +168,8 @@ impl Signer {
 /// A list of [`Signer`]s, packed. Most copies of a proof that reach a peer are never unpacked.
 ///
 /// Signers with the same memory and times form a group. The gaps between a group's seats are in
-/// Rice's code, which is a plain bitmap for a quorum and about a byte a seat for a few.
+/// Rice's code, which is a plain bitmap for a quorum and about a byte a seat for a few. Backers are most of the
+/// seats that are not holders, so they are counted among those alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signers(Bytes);
 
@@ -182,15 +186,26 @@ impl Signers {
         let mut added: Vec<Signer> = added.collect::<Option<_>>()?;
         added.sort_unstable();
         let mut out = Vec::new();
+        let holders = added.iter().take_while(|it| it.memory == Memory::Holding);
+        let mut holders = Vec::from_iter(holders.map(|it| it.seat));
+        holders.sort_unstable();
         for group in added.chunk_by(Signer::is_like) {
-            let mean_gap = (usize::from(group[group.len() - 1].seat) + 1) / group.len();
+            let among_others =
+                |it: &Signer| Some(it.seat - holders.binary_search(&it.seat).err()? as u16);
+            let may_skip = group[0].memory == Memory::Backing && !holders.is_empty();
+            let places = may_skip
+                .then(|| group.iter().map(among_others).collect::<Option<Vec<_>>>())
+                .flatten();
+            let skips = SKIPS_HOLDERS * u8::from(places.is_some());
+            let places = places.unwrap_or_else(|| group.iter().map(|it| it.seat).collect());
+            let mean_gap = (usize::from(places[group.len() - 1]) + 1) / group.len();
             let low_bits = mean_gap.max(1).ilog2() as u8;
             let code = MEMORY_CODES.iter().position(|&it| it == group[0].memory)? as u8;
-            out.extend([code & 3 | low_bits << 2 | code >> 2 << 7, group[0].times]);
+            out.extend([code & 3 | low_bits << 2 | skips | code >> 2 << 7, group[0].times]);
             put_number(&mut out, group.len() as u64);
             let (mut bits, mut next) = (Vec::new(), 0);
-            for signer in group {
-                let gap = signer.seat - std::mem::replace(&mut next, signer.seat.checked_add(1)?);
+            for place in places {
+                let gap = place - std::mem::replace(&mut next, place.checked_add(1)?);
                 bits.extend((0..gap >> low_bits).map(|_| false).chain([true]));
                 bits.extend((0..low_bits).map(|bit| gap >> bit & 1 == 1));
             }
@@ -207,13 +222,23 @@ impl Signers {
         while let Ok([kind, times]) = input.array() {
             let memory =
                 *MEMORY_CODES.get(usize::from(kind & 3 | kind >> 7 << 2)).ok_or(Malformed)?;
-            let (low_bits, count) = (u32::from(kind >> 2 & 31), input.number::<usize>()?);
+            let (low_bits, count) = (u32::from(kind >> 2 & 15), input.number::<usize>()?);
             let rises =
                 signers.last().is_none_or(|last| (last.memory, last.times) < (memory, times));
-            if !rises || times == 0 || count == 0 || low_bits > MAX_SEATS.ilog2() {
+            let skips = kind & SKIPS_HOLDERS != 0;
+            if !rises
+                || (skips && memory != Memory::Backing)
+                || times == 0
+                || count == 0
+                || low_bits > MAX_SEATS.ilog2()
+            {
                 return Err(Malformed);
             }
-            let (mut read, mut next) = (0, 0);
+            // A hub unpacks hundreds of short lists in each round, so those do not walk through every seat.
+            let skipped = signers.iter().take_while(|it| skips && it.memory == Memory::Holding);
+            let mut skipped = Vec::from_iter(skipped.map(|it| usize::from(it.seat)));
+            skipped.sort_unstable();
+            let (mut skipped, mut read, mut next) = (skipped.into_iter().peekable(), 0, 0);
             let mut bit = || {
                 read += 1;
                 let byte = input.0.get((read - 1) / 8).ok_or(Malformed)?;
@@ -225,6 +250,9 @@ impl Signers {
                 }
                 for place in 0..low_bits {
                     next += bit()? << place;
+                }
+                while skipped.next_if(|&holder| holder <= next).is_some() {
+                    next += 1;
                 }
                 if next >= seats.min(MAX_SEATS)
                     || std::mem::replace(&mut listed[memory as usize][next], true)
@@ -293,6 +321,30 @@ mod tests {
         assert!(!Statement { attempt: 1, ..vote(17, 2) }.is_sound());
         for byte in 0..=u8::MAX {
             assert_eq!(Span::try_from(byte).ok().map(u8::from), (byte < 16).then_some(byte));
+        }
+    }
+
+    #[test]
+    fn backers_take_a_bit_for_each_seat_that_is_no_holder_and_survive_any_overlap() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let with = |memory| move |&seat: &u16| Signer { memory, ..sure(seat) };
+        let mut pack = |seats, holders, backers: std::ops::Range<usize>| {
+            let mut order = Vec::from_iter(0..seats);
+            rng.shuffle(&mut order);
+            let (holders, backers) = (order[..holders].iter(), order[backers].iter());
+            let signers =
+                holders.map(with(Memory::Holding)).chain(backers.map(with(Memory::Backing)));
+            let mut signers = Vec::from_iter(signers);
+            signers.iter_mut().filter(|_| seats < 100).for_each(|it| it.times = rng.u8(1..3));
+            let packed = Signers::pack(signers.iter().copied()).unwrap();
+            signers.sort_unstable();
+            assert_eq!(packed.unpack(seats.into()), Ok(signers));
+            packed.0.len()
+        };
+        assert!(pack(2048, 1400, 1400..1801) <= (2048 + 648) / 8 + 8);
+        assert!(pack(2048, 1400, 1399..1801) > 400);
+        for (holders, first, last) in (0..27_000).map(|it| (it / 900, it / 30 % 30, it % 30)) {
+            pack(30, holders, first.min(last)..last + 1);
         }
     }
 
