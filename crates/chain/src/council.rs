@@ -13,7 +13,9 @@ use crate::signed_last::KeySums;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::types::{
+    Addend, Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret,
+};
 use crate::vote::{Memory, Step, Thresholds, Turnout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -288,11 +290,21 @@ impl Notary {
         &mut self,
         parts: impl Iterator<Item = (&'a Sum, &'a [Signer])> + Clone,
     ) -> Option<Sum> {
-        self.spent_us += params::ADD_US * parts.clone().count() as u64;
+        let addends = Vec::from_iter(parts.clone().map(|_| Addend::default()));
+        self.add_again(parts.zip(&addends).map(|((sum, signers), it)| (sum, signers, it)))
+    }
+
+    /// The same for sums that may be added several times, and so each keep an addend.
+    pub fn add_again<'a, 'b>(
+        &mut self,
+        parts: impl Iterator<Item = (&'a Sum, &'a [Signer], &'b Addend)> + Clone,
+    ) -> Option<Sum> {
+        let time = |it: &Addend| if it.is_known() { params::ADD_AGAIN_US } else { params::ADD_US };
+        self.spent_us += parts.clone().map(|it| time(it.2)).sum::<u64>();
         Some(Sum {
             statement: parts.clone().next()?.0.statement,
-            signers: Signers::pack(parts.clone().flat_map(|(_, signers)| signers).copied())?,
-            signature: self.scheme.sum(parts.map(|(sum, _)| sum.signature))?,
+            signers: Signers::pack(parts.clone().flat_map(|it| it.1).copied())?,
+            signature: self.scheme.sum_again(parts.map(|it| (it.0.signature, it.2)))?,
         })
     }
 

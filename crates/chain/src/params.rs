@@ -185,6 +185,8 @@ pub const DRAW_RISK: f64 = 1e-6;
 /// busy Xeon, from the test `print_how_long_signatures_take` in `types/bls.rs`.
 pub(crate) const SIGN_US: u64 = 185;
 pub(crate) const ADD_US: u64 = 20;
+/// The time to add a signature that has been in a sum before.
+pub(crate) const ADD_AGAIN_US: u64 = 1;
 
 /// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
 pub const SIGNATURE_US: u64 = 27;
@@ -192,8 +194,8 @@ pub const SIGNATURE_US: u64 = 27;
 /// What a newcomer costs each peer: the proof that it has the secret of its vote key takes as long as a sum's check.
 pub const JOIN_US: u64 = 1200;
 
-/// What a second message in a sum adds to its check: a hash to the curve, and a Miller loop.
-pub(crate) const FURTHER_MESSAGE_US: u64 = 400;
+/// What a second message in a sum adds to its check: a hash to the curve and a Miller loop, or 27%.
+pub(crate) const FURTHER_MESSAGE_US: u64 = 305;
 
 /// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {

@@ -43,6 +43,10 @@ struct Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteSignature(pub [[u8; 16]; 3]);
 
+/// A signature's point, once it has been in a sum. Finding that takes a square root, and twenty times as long as adding it.
+#[derive(Default)]
+pub struct Addend(OnceLock<Option<Box<Signature>>>);
+
 /// Keys that each signed one message the same number of times.
 pub struct Cosigners<'a> {
     pub message: &'a [u8],
@@ -101,6 +105,12 @@ impl VoteSignature {
 
     fn point(&self) -> Option<Signature> {
         Signature::uncompress(self.0.as_flattened()).ok()
+    }
+}
+
+impl Addend {
+    pub(crate) fn is_known(&self) -> bool {
+        self.0.get().is_some()
     }
 }
 
@@ -210,14 +220,26 @@ impl Scheme {
 
     /// The sum of some signatures, unless there are none or one is malformed.
     pub fn sum(self, signatures: impl Iterator<Item = VoteSignature>) -> Option<VoteSignature> {
+        let parts = Vec::from_iter(signatures.map(|it| (it, Addend::default())));
+        self.sum_again(parts.iter().map(|(signature, addend)| (*signature, addend)))
+    }
+
+    /// The same, with a place for each signature's point that it always comes with.
+    pub(crate) fn sum_again<'a>(
+        self,
+        parts: impl Iterator<Item = (VoteSignature, &'a Addend)>,
+    ) -> Option<VoteSignature> {
         match self {
             Self::Bls => {
-                let points: Vec<_> = signatures.map(|it| it.point()).collect::<Option<_>>()?;
-                let sum = AggregateSignature::aggregate(&Vec::from_iter(&points), false).ok()?;
+                let points = parts
+                    .map(|(it, known)| known.0.get_or_init(|| it.point().map(Box::new)).as_deref());
+                let sum =
+                    AggregateSignature::aggregate(&points.collect::<Option<Vec<_>>>()?, false)
+                        .ok()?;
                 Some(VoteSignature::from_bytes(sum.to_signature().compress()))
             }
             #[cfg(feature = "lab")]
-            Self::Insecure => Integers::add(signatures),
+            Self::Insecure => Integers::add(parts.map(|(it, known)| (known.0.set(None), it).1)),
         }
     }
 
@@ -463,6 +485,13 @@ mod tests {
         let votes = Vec::from_iter((0..1201).map(|seat| scheme.sign(&secret(seat), message)));
         time("sign", 1, || scheme.sign(&secret(0), message));
         time("add", 32, || scheme.sum(votes[..32].iter().copied()));
+        let known = [(); 32].map(|()| Addend::default());
+        time("add again", 32, || scheme.sum_again(votes.iter().copied().zip(&known)));
+        let texts = [message, &[8; 100]];
+        let both = scheme.sum([votes[0], scheme.sign(&secret(1), texts[1])].into_iter()).unwrap();
+        let groups =
+            [0, 1].map(|it| Cosigners { message: texts[it], keys: vec![&keys[it]], times: 1 });
+        time("check two messages", 1, || assert!(scheme.verify(&both, &groups)));
         for signers in [1, 130, 1201] {
             let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
             let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];

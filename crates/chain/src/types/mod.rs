@@ -31,7 +31,7 @@ pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
 pub(crate) use self::batch::all_signed;
 pub use self::blob_offer::BlobOffer;
 pub(crate) use self::bls::OwnVotes;
-pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
+pub use self::bls::{Addend, Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use crate::chain::council::{Council, Notary};
 use crate::chain::sum::{Signer, Sum};
+use crate::types::Addend;
 use crate::vote::{Memory, Step, Turnout};
 
 /// A seat's vote, or a collector's sum.
@@ -18,6 +19,7 @@ pub(super) struct Part {
     pub from: u16,
     pub sum: Arc<Sum>,
     signers: Vec<Signer>,
+    addend: Addend,
     trust: Trust,
 }
 
@@ -40,12 +42,13 @@ impl Part {
             from,
             sum,
             signers,
+            addend: Addend::default(),
             trust,
         })
     }
 
-    fn term(&self) -> (&Sum, &[Signer]) {
-        (&self.sum, &self.signers)
+    fn term(&self) -> (&Sum, &[Signer], &Addend) {
+        (&self.sum, &self.signers, &self.addend)
     }
 
     /// The best memory in it.
@@ -140,7 +143,7 @@ impl Tally {
 
     /// The sum of the votes, for the other collectors, unless one is malformed.
     pub fn unchecked_sum(&self, notary: &mut Notary) -> Option<Arc<Sum>> {
-        notary.add(self.votes.iter().map(Part::term)).map(Arc::new)
+        notary.add_again(self.votes.iter().map(Part::term)).map(Arc::new)
     }
 
     /// The checked sum of the votes, for the other collectors.
@@ -198,7 +201,7 @@ impl Tally {
             }
             let parts = enough_among(parts, council, &is_enough)?;
             if parts.iter().any(|part| part.trust == Trust::Hearsay) {
-                let sum = notary.add(parts.iter().map(|part| part.term()));
+                let sum = notary.add_again(parts.iter().map(|part| part.term()));
                 if let Some(sum) = sum.filter(|sum| notary.is_authentic(council, sum)) {
                     return Some(sum);
                 }
@@ -261,7 +264,7 @@ fn checked_sum(
     notary: &mut Notary,
     forgers: &mut Vec<u16>,
 ) -> Option<Sum> {
-    let sum = notary.add(parts.iter().map(|part| part.term()));
+    let sum = notary.add_again(parts.iter().map(|part| part.term()));
     let is_single = parts.len() == 1;
     parts.retain(|part| part.trust != Trust::Checked);
     if parts.is_empty() || sum.as_ref().is_some_and(|sum| notary.is_authentic(council, sum)) {
