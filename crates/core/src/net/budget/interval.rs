@@ -28,6 +28,9 @@ const PARTS: f64 = 16.0;
 const LEAP: (f64, f64, f64) = (2.5, 32.0, 2000.0);
 /// A stream of fewer bytes in a round is too light for that to matter.
 const LEAST_LEAP_BYTES: f64 = 5000.0;
+/// A peer reads its packets before a tick, so even on an idle machine each byte of a round makes that up to this
+/// many rounds late. The median is under half of it (journal 6000).
+const OWN_WAIT_PER_BYTE: f64 = 6e-7;
 
 /// What a peer sees of its world's pace.
 #[derive(Clone, Copy)]
@@ -59,11 +62,12 @@ fn called_for(wait_rounds: f64) -> f64 {
 impl Interval {
     /// Call this once a round.
     pub fn review(&mut self, Pace { usual, wait_rounds, bytes, most_bytes }: Pace) {
-        // A queue shows a second late, and drains slowly. So as in TCP's slow start, a new load gets half the rounds
-        // until its wait is known.
+        // A queue takes a second to grow, and drains slowly. So as in TCP's slow start, a new load gets half the rounds
+        // at the first sign of one.
         let is_new = bytes > (LEAP.0 * self.mean_bytes + LEAP.2).max(LEAST_LEAP_BYTES);
         self.mean_bytes += (bytes - self.mean_bytes) / LEAP.1;
-        let for_new_load = if is_new { BATCH / 2.0 } else { 0.0 };
+        let has_queue = wait_rounds >= OWN_WAIT_PER_BYTE * bytes;
+        let for_new_load = if is_new && has_queue { BATCH / 2.0 } else { 0.0 };
         let least =
             called_for(wait_rounds).max(called_for(MARGINS.1 * wait_rounds).min(for_new_load));
         let usual = f64::from(usual) / PARTS;
@@ -71,7 +75,7 @@ impl Interval {
         self.wanted = ((usual - FALL.0 * excess).max(least) * PARTS) as u8;
         let strides = [2.0, 4.0].into_iter().filter(|it| it * bytes < most_bytes);
         let most = strides.map(|it| BATCH / it).sum();
-        self.skipped = usual.max(for_new_load).min(most).round() as u64;
+        self.skipped = usual.min(most).round() as u64;
     }
 
     /// How many rounds this peer would have the world skip, as its heartbeats give it.
@@ -155,10 +159,20 @@ mod tests {
     }
 
     #[test]
-    fn a_new_load_gets_half_the_rounds_at_first_and_all_of_them_if_there_is_time() {
+    fn a_new_load_gets_half_the_rounds_at_the_first_sign_of_a_queue_and_all_of_them_on_idle_machines()
+     {
+        let most_skipped = |bytes, wait_rounds| {
+            let mut interval = Interval::default();
+            let review = |_| {
+                interval.review(Pace { usual: interval.wanted(), wait_rounds, bytes, ..LOAD });
+                interval.skipped
+            };
+            (0..50).map(review).max().unwrap()
+        };
+        // What the median simulated peer sees, among 240 on one machine and with a machine of its own.
+        assert_eq!([most_skipped(7600.0, 0.0095), most_skipped(24e3, 0.01)], [8, 0]);
         for lie in [0, u8::MAX] {
-            let skipped = run(1, lie, |_| 0.5);
-            assert!(skipped[..12] == [8; 12] && skipped[18..].iter().all(|&it| it == 0));
+            assert!(run(1, lie, |_| 0.5).iter().all(|&it| it == 0));
         }
     }
 
