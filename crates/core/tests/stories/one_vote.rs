@@ -12,7 +12,7 @@ use crate::forgery::tell;
 use crate::steps::status;
 use crate::village::Village;
 
-/// Of these 37 are a quorum, 47 after a reboot, and 60 a fast one.
+/// Of these 37 are a quorum, 47 after a reboot, and 55 a fast one.
 const SIZE: usize = 66;
 /// What is left of a frame that is lost.
 pub const LOST: Frame = Frame::Have(Round(0), Vec::new());
@@ -84,6 +84,34 @@ fn a_calm_world_signs_no_precommit_and_one_without_a_fifth_of_its_seats_holds_no
     votes_in(&mut village, others[0], 10);
     assert!(votes_in(&mut village, others[0], 10).1 >= 10);
     village.assert_one_world(0..SIZE);
+}
+
+/// A fifth of the seats are late once, in a world whose heartbeats ask to skip half of the rounds.
+#[test]
+fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
+    let (mut village, _, others) = town(LedgerVersion::NEWEST);
+    let mut votes_in = |rounds: usize, late: &[usize]| {
+        let votes = Rc::new(RefCell::new(BTreeSet::new()));
+        let (noted, late) = (votes.clone(), late.to_vec());
+        village.forger = Some(Box::new(move |from, _, frame| match frame {
+            Frame::Heartbeat(heartbeat) => heartbeat.skips = 128,
+            Frame::Message(Message::Vote { .. }) if late.contains(&from) => *frame = LOST,
+            Frame::Message(Message::Vote { vote, .. }) => {
+                noted.borrow_mut().insert((vote.statement.step, memory_of(vote)));
+            }
+            _ => {}
+        }));
+        trade(&mut village, &others[..1], rounds);
+        let votes = votes.take();
+        [(Step::Prevote, Memory::Holding), (Step::Precommit, Memory::Sure)]
+            .map(|it| votes.contains(&it))
+    };
+    votes_in(10, &[]);
+    votes_in(4, &others[37..]);
+    votes_in(20, &[]);
+    assert_eq!(votes_in(20, &[]), [false, true]);
+    votes_in(40, &[]);
+    assert_eq!(votes_in(20, &[]), [true, false]);
 }
 
 /// No seat sees a certificate, the publisher is gone, and the next attempts are offered the empty set.
@@ -198,7 +226,7 @@ fn seats_that_hold_two_sets_release_each_other_after_losing_a_third_or_after_a_p
     }
 }
 
-/// The 66 bear 6 liars, and a release takes 14 seats.
+/// The 66 bear 6 liars, and a release takes 19 seats.
 #[test]
 fn a_seat_checks_few_sums_of_dissent_and_only_enough_true_ones_release_it() {
     let (mut village, _, others) = town(LedgerVersion::NEWEST);
@@ -230,7 +258,7 @@ fn a_seat_checks_few_sums_of_dissent_and_only_enough_true_ones_release_it() {
         Statement { round, span: Span::ONE, step: Step::Release, digest: Digest::NONE, ..held };
     let sign =
         |&it: &usize| village.with(it, |peer, _| peer.sign_vote(statement, Memory::Sure)).unwrap();
-    let dissent = Vec::from_iter(others[20..34].iter().map(sign));
+    let dissent = Vec::from_iter(others[20..39].iter().map(sign));
     let sum = |signed: &[Sum], listed: &[Sum]| Sum {
         statement,
         signers: Signers::pack(listed.iter().flat_map(|it| it.signers.unpack(SIZE).unwrap()))
