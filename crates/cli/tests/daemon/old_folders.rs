@@ -1,8 +1,8 @@
 //! Data directories that earlier commits wrote, through `scripts/store-old-folder`. The files never change.
 //!
-//! | Log format | 3 | 5 | 6 | 7 | 8 |
-//! |---|---|---|---|---|---|
-//! | Commit | 1cd41b3 | 1ffac38 | 5cee468 | d3b0cf7 | 97098353 |
+//! | Log format | 3 | 5 | 6 | 7 | 8 | 9 |
+//! |---|---|---|---|---|---|---|
+//! | Commit | 1cd41b3 | 1ffac38 | 5cee468 | d3b0cf7 | 97098353 | 01a52e50 |
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -88,17 +88,32 @@ fn migrates(format: u32) {
     });
 }
 
-fn opens(format: u32) {
+fn opens(format: u32, ledger_version: u32) {
     let world = stored(format);
     world.fails(MIGRATE, "needs no migration");
+    // The folder is a copy here, and once a copy is trusted its cursors need checksums.
+    let founder = world.start("peer", "");
+    let last = assert_whole(&world, &founder);
+    let place = &founder.items("cursor=game").next().unwrap()["place"];
+    let commit = serde_json::json!({ "place": place, "generation": 0 }).to_string();
+    founder.call("PUT /v1/cursors/game", &[], commit.as_bytes()).ok();
+    drop(founder);
+
     let founder = world.start("peer", "--trust-folder");
     let first = founder.status()["checkpoint"].as_str().unwrap().to_owned();
-    assert_eq!(founder.status()["ledger_version"], 0);
+    assert_eq!(founder.status()["ledger_version"], ledger_version);
     let guest = world.start("guest", &format!("--trust-folder --join {}", founder.contact));
     accepted(&guest, b"today");
     wait_for(&founder, "ledger_version", 3);
-    let last = assert_same_stream(&world, &founder);
+    assert_same_stream(&world, &founder);
     assert_eq!(founder.get("/v1/snapshot").body, format!("the state at {}", last - 1).as_bytes());
+    assert_eq!(payload(&founder.items("cursor=game").next().unwrap()), b"today");
+    let retry = eventually("it is sure of its keys", || {
+        let key = [("idempotency-key", "last")];
+        Some(guest.call("POST /v1/events", &key, b"after the snapshot"))
+            .filter(|it| it.status == 200)
+    });
+    assert_eq!(retry.json()["position"], last);
 
     let replayer =
         world.start("new", &format!("--join {} --trust {first}", founder.contact)).live();
@@ -123,12 +138,17 @@ fn format_6_migrates_whole() {
 
 #[test]
 fn format_7_opens_whole_and_moves_to_todays_ledger() {
-    opens(7);
+    opens(7, 0);
 }
 
 #[test]
 fn format_8_opens_whole_and_moves_to_todays_ledger() {
-    opens(8);
+    opens(8, 0);
+}
+
+#[test]
+fn format_9_opens_whole_and_moves_to_todays_ledger() {
+    opens(9, 2);
 }
 
 #[test]
