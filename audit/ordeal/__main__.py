@@ -19,22 +19,30 @@ sys.dont_write_bytecode = True
 import checks
 import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
+import folders  # noqa: F401, for its trials
 import gateways  # noqa: F401, for its trial and checks
+import hubs  # noqa: F401, for its trials and checks
+import leaps  # noqa: F401, for its trials and checks
 import machines  # noqa: F401, for its trials
 import medley  # noqa: F401, for its trial
 import modules  # noqa: F401, for its trials
 import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
+import owners  # noqa: F401, for its trials
 import packages  # noqa: F401, for its trials
 import pasts  # noqa: F401, for its trials
 import plants
 import power  # noqa: F401, for its trials
+import pressure  # noqa: F401, for its trials
 import record
+import seats  # noqa: F401, for its trials
 import sessions  # noqa: F401, for its trial and checks
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
 import small_print  # noqa: F401, for its trials
+import storms  # noqa: F401, for its trials
 import tally  # noqa: F401, for its checks
+import tempo  # noqa: F401, for its trials and checks
 import visitors  # noqa: F401, for its trials and checks
 from trials import TRIALS
 from world import Stuck, World

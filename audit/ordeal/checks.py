@@ -1,6 +1,6 @@
 """One check for each promise of PROMISES.md. Each yields a sentence for every breach in a record."""
 
-from itertools import pairwise
+from itertools import groupby, pairwise
 from math import inf, log10
 from typing import Any
 
@@ -19,7 +19,7 @@ SLACK_S = 2  # On top of a promised time, for the way to the daemon and back.
 
 CHECKS = {}
 # A trial can stop early only by breaking one of these.
-LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P39", "P40", "P41", "P42", "P45"}
+LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P39", "P40", "P41", "P42", "P45", "P68", "P70"}
 
 
 def promise(number, title):
@@ -273,6 +273,10 @@ def late_is_reported(f):
     for (position, _), item in steps(f):
         if item.get("reason") == "late" and (item["after"] != position or item["count"] < 1):
             yield f"{read_by(f, item)}: a report of {item['count']} after {item['after']} came after {position}"
+    told = {f.readings[it["reading"]]["peer"] for it in f["item"] if it.get("reason") == "late"}
+    for last in (it for it in f["last"] if it["peer"] not in told):
+        if count := next(it for it in reversed(f.statuses[last["peer"]]) if it["t"] <= last["t"])["late_events"]:
+            yield f"{last['peer']} counts {count} late events, and reported none"
 
 
 # Publishing.
@@ -309,6 +313,10 @@ def retries_settle(f):
             has_cause = f.disk_faults(peer) and f.world["retention_mib"]
             if f.statuses[peer][-1]["cause"] == "keys_unknown" and not has_cause:
                 yield f"{peer} said `keys_unknown`, though it had its log or others retained the rounds"
+    for lookup in (it for it in f["lookup"] if it.get("fate") == "unknown"):
+        has_forgotten = f.world["retention_mib"] and f.disk_faults(lookup["peer"], 0, lookup["t"])
+        if not has_forgotten and not any(it["t0"] < lookup["t"] for it in f.recoveries.values()):
+            yield f"{at(lookup)} said `unknown` of {lookup['tag']}, though it had its log or others retained the rounds"
 
 
 @promise(14, "look-ups are true")
@@ -367,7 +375,7 @@ def batches_keep_order(f):
     for calls in group((it for it in f["call"] if it.get("batch")), "batch").values():
         first = next((index for index, it in enumerate(calls) if is_refusal(it)), len(calls))
         is_whole = len({(it["status"], it["error"]) for it in calls}) == 1 and calls[0]["status"] == 413
-        for call in [it for it in calls[first + 1 :] if it["status"] != 424 and not is_unknown(it)][:1]:
+        for call in [it for it in calls[first + 1 :] if it["status"] != 424 and not (it["keyed"] and is_unknown(it))][:1]:
             # A retry that was delivered long ago may be told so.
             is_old = any(event["t"] < call["t0"] for event in f.events.get(call["tag"], []))
             if not is_whole and not is_old:
@@ -541,6 +549,14 @@ def statuses_are_true(f):
         grown = [min(n, max(quorum, n + liars + 1 + rollbacks - quorum)) for rollbacks in borne]
         if council["quorum"] != quorum or council["grown_quorum"] not in grown:
             yield f"{at(status)} named quorums that do not fit: {council}"
+        if liars < n // 10 and "--liars-percent" not in f.world.get("flags", []):
+            yield f"{at(status)} named a council of {n} that bears only {liars} liars"
+    for rows in group((it for it in statuses if it["state"] == "live"), lambda it: (it["history"], it["round"] // 32)).values():
+        # Near the end of a term a status may already be of the next.
+        early = [it for it in rows if it["round"] % 32 < 24]
+        if len(sitting := {it["peer"] for it in early if it["council"]["seated"]}) > max((shape(it)[0] for it in early), default=0):
+            yield f"{len(sitting)} peers said that they sit in the smaller council after round {early[0]['round']}"
+    yield from direct(f, "P26")
 
 
 # Faults cost only time.
@@ -548,21 +564,35 @@ def statuses_are_true(f):
 
 @promise(27, "a quorum goes on")
 def goes_on(f):
-    return unpaid(f, "P27")
+    yield from unpaid(f, "P27")
+    if not f["steady"]:
+        return
+    calls = [it for it in f["call"] if f.is_sound(it["peer"], it["t0"], it["t0"] + PUBLISH_TIMEOUT_S)]
+    for call in (it for it in calls if it["status"] == 503 or is_unknown(it)):
+        has_forgotten = call["keyed"] and f.world["retention_mib"] and f.disk_faults(call["peer"], 0, call["t"])
+        if not has_forgotten:
+            yield f"{at(call)} was sound, and answered {answer(call)}"
+    for peer, spans in f.sound.items():
+        for start, end in spans:
+            within = (it for it in f.statuses[peer] if start <= it["t0"] and it["t"] <= end)
+            for position, (first, *rest) in groupby(within, lambda it: it["position"]):
+                if rest and any(first["t"] < it["t0"] < rest[-1]["t0"] - PUBLISH_TIMEOUT_S for it in calls):
+                    yield f"{at(first)} stayed at position {position} for {rest[-1]['t0'] - first['t']:.1f} s under load"
 
 
 @promise(28, "no quorum, no acceptance")
 def holds(f):
-    for outage in f["stranded"]:
+    for outage in f["stranded"] + f["silenced"]:
         end = next((it["t"] for it in f["released"] if it["t"] > outage["t"]), f.end)
         for receipt in f.receipts:
             is_new = f.calls[receipt["tag"]][0]["t0"] > outage["t"]
             if receipt["peer"] in outage["peers"] and is_new and receipt["t"] < end:
                 yield f"{at(receipt)} accepted {receipt['tag']} with no quorum"
-        for status in f["status"]:
+        for status in f["status"] if outage["k"] == "stranded" else []:
             is_due = outage["t"] + f.rounds(30) + SLACK_S < status["t0"] and status["t"] < end
             if status["peer"] in outage["peers"] and is_due and status["state"] == "live":
                 yield f"{at(status)} said `live`, {status['t0'] - outage['t']:.1f} s after it lost its quorum"
+    yield from direct(f, "P28")
 
 
 @promise(29, "the world resumes")
@@ -584,6 +614,7 @@ def founded_once(f):
             if is_alone and status["history"] == 0 and status["position"] < known:
                 yield f"{at(status)} was live and alone at position {status['position']}, in a world that had reached {known}"
                 break
+    yield from direct(f, "P31")
 
 
 @promise(32, "the owner's recovery")
@@ -607,6 +638,7 @@ def leaves(f):
         if leave["code"] != 0 or f.duration(leave) > 20 + SLACK_S:
             yield f"{at(leave)} was told to leave; after {leave['t'] - leave['t0']:.1f} s its exit code was {leave['code']}"
     yield from unpaid(f, "P33")
+    yield from direct(f, "P33")
 
 
 @promise(34, "no crash")
@@ -792,3 +824,26 @@ def wrong_starts(f):
 @promise(49, "bounds on cursors and sockets")
 def more_bounds(f):
     return direct(f, "P49")
+
+
+@promise(50, "a copy is noticed, and nothing else is taken for one")
+def copies_are_noticed(f):
+    for peer, statuses in f.statuses.items():
+        causes = f.disk_faults(peer) + [it for it in f["moved"] if it["peer"] == peer]
+        for status in (it for it in statuses if it["is_copy"]):
+            # A rollback may come to light until the peer has been live and started again.
+            earlier = (it for it in statuses if it["run"] < status["run"] and it["state"] == "live" and not it["is_copy"])
+            healed = max((it["t"] for it in earlier), default=0)
+            if not any(it["t"] < status["t"] and (it.get("what") != "rollback" or it["t"] > healed) for it in causes):
+                yield f"{at(status)} said `is_copy`, and its folder was never copied"
+                break
+    yield from direct(f, "P50")
+
+
+for number, title in {
+    51: "damage is found, and stops the peer",
+    52: "a leave erases the vote key",
+    53: "the busiest are refused first",
+    54: "a wrong recovery is refused",
+}.items():
+    promise(number, title)(lambda f, name=f"P{number}": direct(f, name))

@@ -14,7 +14,7 @@ from contextlib import aclosing, suppress
 from api import BROKEN, PATIENCE_S, UNSENT
 
 STATUS_FIELDS = """state cause position history stands_through round time_ms members council
-    retained_after retained_bytes is_copy desync""".split()
+    retained_after retained_bytes is_copy desync unfetched""".split()
 MOST_OPEN = 60  # Publishers that one peer's game may have waiting.
 UNKNOWN = (BROKEN, 504)
 
@@ -123,7 +123,8 @@ class Clients:
         status = reply.json if reply.status == 200 else {}
         row = dict(t0=began, peer=peer.name, run=run)
         if status:
-            self.write("status", **row, **{name: status[name] for name in STATUS_FIELDS})
+            totals = {name: status["totals"][name] for name in ("late_events", "fast_rounds")}
+            self.write("status", **row, **{name: status[name] for name in STATUS_FIELDS}, **totals)
             if peer.run == run and peer.is_running and began >= peer.status_asked:
                 peer.status, peer.status_asked = status, began
         elif reply.status != UNSENT:
@@ -456,6 +457,8 @@ class Clients:
         if not (end := (await self.status(peer)).get("position")):
             return
         self.write("last", peer=peer.name, position=end)
+        for message in [self.message(peer), *peer.receipts[:: len(peer.receipts) // 100 + 1]]:
+            await self.look_up(peer, message)
         await self.read_through(peer, "second", end)
         # This one allows no gaps. If it meets one, it tries to resume after that.
         last = await self.read_through(peer, "strict", end)

@@ -18,7 +18,6 @@ async def two_faced(w):
     honest = list(w.peers)
     w.clients.read_everywhere(250)
     w.clients.load(40)
-    hosts = lambda peers: "{ " + ", ".join(peer.host for peer in peers) + " }"
     has_seats = lambda count: lambda: all(is_settled(peer.status, count, count) for peer in honest)
 
     for number, few in ((11, 5), (13, 4)):
@@ -35,7 +34,7 @@ async def two_faced(w):
         rest = without(honest, *side)
         walls = [([twin], [liar, *rest]), ([liar], side)]
         ways = [way for a, b in walls for way in ((a, b), (b, a))]
-        await w.firewall("twins", [f"ip saddr {hosts(a)} ip daddr {hosts(b)}" for a, b in ways])
+        await w.block(*ways, chain="twins")
         for peer in twins:
             w.reboot(liar)  # Each twin has a machine of its own.
             await w.start(peer, "--trust-folder", join=honest)

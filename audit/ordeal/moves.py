@@ -1,6 +1,5 @@
 """Trials of folders that are moved or restored, and then started with `--trust-folder`."""
 
-import shutil
 from asyncio import sleep, timeout
 from contextlib import aclosing, closing
 
@@ -9,12 +8,9 @@ from world import Misfire, Peer
 
 
 async def move(w, peers, stop):
-    """To other machines. Nothing is lost, so it excuses no more than a restart."""
     await stop(*peers)
     for peer in peers:
-        shutil.copytree(peer.dir, copy := w.folder / "moving")
-        shutil.rmtree(peer.dir)
-        copy.rename(peer.dir)
+        w.move(peer)
     w.reboot(*peers)
     await start_all(w, peers, "--trust-folder")
     await w.settle("P29", "a move")

@@ -78,6 +78,7 @@ async def strangers(w):
     await w.start(foreigner, join=peers, command=["run", "--world", other], may_refuse=True)
     await w.settle("P41", "strangers came")
     await stays_out(w, "P41", [foreigner], 15)
+    w.expect("P41", "a peer of another world has stopped with an error", foreigner.process.returncode, 1)
     await harry(w, peers, 40, at_once=1)
     await w.start(await w.add(), join=peers[:3])
     await w.settle("P41", "joining among strangers")
@@ -194,6 +195,7 @@ async def certificates(w):
     await w.cli("world", "revoke", "--world", w.file, "--player", cheat.id, "--data", peers[0].dir)
     await w.settle("P45", "a revocation")
     await sleep(13)  # It may read for 128 rounds.
+    w.expect("P45", "a revoked peer stops", await w.until(lambda: not cheat.is_running, 17))
     await w.kill(cheat, *peers)
     w.reboot(*peers)
     await start_all(w, peers)

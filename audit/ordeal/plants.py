@@ -476,3 +476,55 @@ def one_folder_runs_twice(f, rows):
 @plant("P49")
 def cursors_have_no_bound(f, rows):
     first(f["asked"], promise="P49")["got"] = [257, 200]
+
+
+def wrong_answer(promise):
+    def spoil(f, rows):
+        first(f["asked"], promise=promise)["got"] = "planted"
+
+    spoil.__name__ = f"wrong_answer_against_{promise}"
+    plant(promise)(spoil)
+
+
+for name in ("P26", "P28", "P31", "P33", "P50", "P51", "P52", "P53", "P54"):
+    wrong_answer(name)
+
+
+@plant("P10")
+def late_events_go_unreported(f, rows):
+    told = {f.readings[it["reading"]]["peer"] for it in f["item"] if it.get("reason") == "late"}
+    for status in f.statuses[next(it["peer"] for it in f["last"] if it["peer"] not in told)]:
+        status["late_events"] = 3
+
+
+@plant("P13")
+def evasive_look_up(f, rows):
+    next(it for it in f["lookup"] if not f.recoveries and not f.disk_faults(it["peer"]))["fate"] = "unknown"
+
+
+@plant("P26")
+def too_many_sit(f, rows):
+    is_apt = lambda it: it["state"] == "live" and it["council"]["seated"] and it["round"] % 32 < 24
+    status = next(filter(is_apt, reversed(f["status"])))
+    rows += [{**status, "peer": f"extra{number}"} for number in range(status["council"]["seats"])]
+
+
+def sound_receipt(f):
+    return next(it for it in f.receipts if f["steady"] and f.is_sound(it["peer"], it["t0"] - 2, it["t0"] + 14))
+
+
+@plant("P27")
+def a_sound_peer_holds(f, rows):
+    sound_receipt(f).update(status=503, error="holding", keyed=False)
+
+
+@plant("P27")
+def a_sound_peer_stands_still(f, rows):
+    call = sound_receipt(f)
+    for status in (it for it in f.statuses[call["peer"]] if -2 < it["t0"] - call["t0"] < 14):
+        status["position"] = 1
+
+
+@plant("P50")
+def a_crash_is_a_copy(f, rows):
+    next(it for it in f["status"] if not f["moved"] and not f.disk_faults(it["peer"]))["is_copy"] = True

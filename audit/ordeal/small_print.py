@@ -13,9 +13,7 @@ async def small_print(w):
     """Wake-ups in an idle world, a game that has gone astray, starts that must be refused, and more bounds."""
     await w.create("--rules", "game 1")
     peer, *_ = peers = await w.found(3)
-
-    def expect(promise, what, got, want):
-        w.write("asked", promise=promise, what=what, got=got, want=want)
+    expect = w.expect
 
     # Its game has a bug, and is owed no true state, so it has no clients.
     await w.start(odd := Peer(w, 4), join=peers)

@@ -61,6 +61,48 @@ async def bulk(w, peer, kib_per_s):
 # Faults under load.
 
 
+async def keep_calls_open(w, peer):
+    """For a second, so that a fault meets keyed calls at every stage of their way."""
+    for number in range(50):
+        message = w.clients.message(peer, 100)
+        w.clients.launch(peer, w.clients.publish(peer, message, w.clients.dice("open", message.tag)))
+        await sleep(0.02)
+
+
+async def kill_at_receipt(w, peers, outage=()):
+    """All die the moment that the first has accepted a call. The peers of an `outage` lose their quorum by that."""
+    w.spawn(keep_calls_open(w, peers[0]))
+    await sleep(0.5)
+    await w.clients.probe(peers[0], w.now() + 30)
+    w.strike("outage", outage)
+    await w.kill(*peers)
+
+
+async def kill_unawares(w, peers):
+    """Kills peers whose last calls were delivered without their hearing of it."""
+    for peer in peers:
+        w.spawn(keep_calls_open(w, peer))
+    await sleep(0.4)
+    await w.cut(peers, deaf=True)
+    await sleep(0.7)
+    await w.kill(*peers)
+    await w.heal()
+
+
+async def hold(w, peers, seconds):
+    """The last fault has left these peers with no quorum. They must accept nothing, and say so."""
+    w.strand(peers)
+    await sleep(seconds)
+    w.expect("P28", "what peers with no quorum say", list({it.status.get("state") for it in peers}), ["holding"])
+    w.release()
+
+
+async def steady_world(w, count, *flags, **settings):
+    """A busy world in which whoever loses its quorum is struck. So every sound peer must go on serving."""
+    w.write("steady")
+    return await busy_world(w, count, *flags, **settings)
+
+
 async def hurt(w, peer, dice, chain):
     """One fault of any kind that a single peer can have, from its start to its end."""
     kind = dice.choice("kill kill pause pause cut cut deaf restore empty keyless leave rollback".split())
@@ -524,12 +566,14 @@ async def quiet_eviction(w):
 
 
 @trial(cores=1, seconds=640)
-async def key_life(w):
+async def key_life(w, rate=0):
     """A key is retried for just under ten minutes of the world's time, while a friend comes and goes."""
     await w.create()
     peer, _, friend = await w.found(3)
     [first], began = await publish_keys(w, peer, 1), peer.status["time_ms"]
     await publish_keys(w, peer, 1100)  # A peer keeps its last 1,024 keys however old they are.
+    if rate:
+        w.clients.load(rate, w.peers[:2])
 
     async def retry():
         while peer.status["time_ms"] - began < 590_000 and len(w.clients.positions[first.tag]) == 1:
@@ -613,7 +657,7 @@ async def read_only_world(w):
         await w.command("mount", "-o", "remount,ro,bind", w.file)
 
     async def lose_log(peer):
-        w.empty(peer, keep=[it.name for it in peer.dir.iterdir() if it.name != "log"])
+        w.empty_log(peer)
 
     # A peer that will not found at all with such a file keeps the promise too.
     await refound(w, protect, lose_log, may_refuse=True)
@@ -804,9 +848,7 @@ async def walls(w):
     """Questions with one right answer: bounds, tokens, origins and the modes of secrets."""
     await w.create()
     [peer], clients = await w.found(1), w.clients
-
-    def expect(promise, what, got, want):
-        w.write("asked", promise=promise, what=what, got=got, want=want)
+    expect = w.expect
 
     async def status(method, path, body=b"", headers=None):
         return (await peer.api.request(method, path, body, headers)).status
@@ -819,6 +861,8 @@ async def walls(w):
     expect("P19", "a key with another payload", reuse, 409)
     too_many = [clients.message(peer) for _ in range(1001)]
     expect("P19", "a batch of 1,001", (await clients.post_batch(peer, too_many))[0], 413)
+    twin = clients.message(peer)
+    await asyncio.gather(*(clients.post(peer, twin) for _ in range(5)))
     ahead = json.dumps({"position": 10**6, "generation": 0}).encode()
     expect("P22", "a cursor past the peer", await status("PUT", "/v1/cursors/a", ahead), 409)
 
@@ -836,3 +880,7 @@ async def walls(w):
     secrets = [peer.dir / name for name in ("identity", "vote-key", "api-token")]
     for path in [w.file, w.file.with_name("world.owner-key"), *secrets]:
         expect("P36", f"the mode of {path.name}", oct(stat.S_IMODE(path.stat().st_mode)), "0o600")
+    token = peer.api.token
+    await w.kill(peer)
+    await w.start(peer)
+    expect("P36", "the token is the same after a kill", peer.api.token == token, True)

@@ -8,6 +8,7 @@ import asyncio
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -138,13 +139,17 @@ class World:
         if not await self.until(condition, seconds):
             raise Misfire(f"waited {seconds} s in vain until {what}")
 
+    def expect(self, promise, what, got, want=True):
+        """Records the answer to a question that has only one right answer."""
+        self.write("asked", promise=promise, what=what, got=got, want=want)
+
     # Setting up.
 
     async def create(self, *flags, round_ms=100, retention_mib=None):
         self.retention_mib = retention_mib
         await self.cli("world", "new", "--friends", "--out", self.file, "--round-ms", round_ms, *flags)
         self.write(
-            "world", round_ms=round_ms, retention_mib=retention_mib, presence="--presence" in flags
+            "world", round_ms=round_ms, retention_mib=retention_mib, presence="--presence" in flags, flags=flags
         )
 
     async def add(self, *flags):
@@ -289,6 +294,11 @@ class World:
             rules += [] if deaf else [f"ip saddr {hosts} ip daddr != {hosts}"]
         await self.firewall(chain, rules)
 
+    async def block(self, *ways, chain="cut"):
+        """Drops what the first peers of each pair send to the second. The trial says whom that strikes."""
+        hosts = lambda peers: "{ " + ", ".join(peer.host for peer in peers) + " }"
+        await self.firewall(chain, [f"ip saddr {hosts(a)} ip daddr {hosts(b)}" for a, b in ways])
+
     async def heal(self, chain="cut"):
         await self.firewall(chain, [])
         self.mend(chain, [peer for peer in self.peers if chain in peer.faults])
@@ -358,6 +368,16 @@ class World:
         os.link(f"{copy}-stamp", peer.dir / "stamp")
         shutil.copytree(copy, peer.dir, dirs_exist_ok=True, copy_function=shutil.copy)
 
+    def move(self, peer):
+        """To another machine. Nothing is lost, so it excuses no more than a restart."""
+        self.write("moved", peer=peer.name)
+        shutil.copytree(peer.dir, copy := self.folder / "moving")
+        shutil.rmtree(peer.dir)
+        copy.rename(peer.dir)
+
+    def empty_log(self, peer):
+        self.empty(peer, keep=[it.name for it in peer.dir.iterdir() if it.name != "log"])
+
     def empty(self, peer, keep=("identity", "vote-key")):
         self.write("disk", what="empty", peer=peer.name, keep=list(keep))
         for entry in peer.dir.iterdir():
@@ -404,6 +424,21 @@ class World:
         if reply.status != 204:
             raise Stuck
         return roll["position"]
+
+    async def recover_by_command(self, peer, survivors=()):
+        """The same through `murmuration world recover`."""
+        await self.require("it holds", lambda: peer.status.get("state") == "holding")
+        called, before = self.now(), peer.status
+        self.strike("recovery", [peer, *survivors])
+        self.release()
+        _, said = await self.cli("world", "recover", "--yes", "--world", self.file, "--data", peer.dir)
+        position = int(re.search(r"Recovered after position (\d+)", said)[1])
+        self.write(
+            "recovery", t0=called, called=called, peer=peer.name, status=204,
+            survivors=names([peer, *survivors]), parent=before["history"], position=position,
+            history=(await self.clients.status(peer))["history"], time_ms=before["time_ms"],
+        )  # fmt: skip
+        self.mend("recovery", [peer, *survivors])
 
     async def repair(self, peer):
         code, said = await self.cli("repair", "--data", peer.dir, "--json", check=False)

@@ -267,6 +267,7 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     world.start(7).await;
     world.play_on(200, "after all lost power at once").await;
     world.assert_used_a_snapshot(7).await;
+    world.play_on(200, "with every reader past its gap").await;
 
     let claims = world.claims.lock().unwrap();
     println!("{} hashes compared at {} positions", claims.compared, claims.hashes.len());
