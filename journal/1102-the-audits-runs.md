@@ -307,7 +307,7 @@ cargo build --release && audit/run target/release/murmuration --seed 1
 ```
 
 It runs 24 trials on real processes in about a quarter of an hour, checks their records against
-[the promises](../audit/promises.md), and exits non-zero if one is broken or a check misses its planted lie.
+its list of promises, and exits non-zero if one is broken or a check misses its planted lie.
 It needs Linux with user namespaces, Python 3.11, `ip` and `nft`. The seed fixes victims, payloads and
 intended times, but not how the processes are scheduled. Allow 5 GB for `--out`.
 `--only hubs hub_disks` runs just the two worlds of 80 peers, which take about four cores and three minutes each.

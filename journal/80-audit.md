@@ -1,6 +1,6 @@
 # An audit from outside
 
-The lab and the peer share authors and code, so they can share a blind spot. [The audit](../audit/promises.md)
+The lab and the peer share authors and code, so they can share a blind spot. The audit, which is [now part of the ordeal](6800-one-audit.md),
 was written from the documents alone. [It found](1102-the-audits-runs.md) two things that the lab had not, both
 where features meet: retries with retention, and joining with a busy founder.
 

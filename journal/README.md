@@ -842,5 +842,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [5100](5100-a-start-that-never-ended.md) A start that never ended: a storm of votes and one of hellos
 - [5101](5101-which-rescues-pay.md) Which rescues of a vote pay, and why there is no single ladder yet
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
+- [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
 - [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5820](5820-leaps-under-faults.md) Leaps under faults: a backfill that gave up too soon, and fetched history that was dropped

@@ -25,11 +25,12 @@ def try_all(folders):
         if not waiting:
             break
         rows = record.read(path)
-        honest = Facts(rows)
+        honest, copy = Facts(rows), None
         for name, (spoil, promises) in list(waiting.items()):
-            copy = [dict(row) for row in rows]
+            if copy != rows:
+                facts = Facts(copy := [dict(row) for row in rows])
             try:
-                spoil(Facts(copy), copy)
+                spoil(facts, copy)
             except (StopIteration, IndexError):
                 continue
             spoiled = Facts(copy)

@@ -130,8 +130,10 @@ def may_lack(f: Facts, gap: Row) -> bool:
         f.items[it["reading"]] for it in f["reading"] if (it["peer"], it["reader"]) == (gap["peer"], "witness")
     )
     has_skipped = any(it.get("reason") == "lost" for items in witnessed for it in items)
+    has_leapt = any(it["unfetched"] and it["t0"] < gap["t"] + 1 for it in f.statuses.get(gap["peer"], []))
     return (
         has_skipped
+        or has_leapt
         or any(it["t0"] < gap["t"] for it in f.recoveries.values())
         or bool(f.disk_faults(gap["peer"], 0, gap["t"]))
     )

@@ -1,0 +1,135 @@
+"""Trials of peers that leap to a snapshot and fetch the history afterwards, with their own check and plants."""
+
+from asyncio import gather, sleep
+from collections.abc import Iterator
+from typing import Any
+
+from checks import direct, promise, read_by
+from facts import Facts, has_position
+from modules import Table
+from plants import insert, plant, wrong_answer
+from power import reboots_lose_writes
+from trials import bulk, harry, keep_calls_open, kill_unawares, start_all, trial, without
+from visitors import Row
+from world import RECOVERY_S, Misfire, World
+
+FAR_ROUNDS = 3000
+"""A leap must spare 1,024, and a replay goes on until the leap is proved."""
+ROUND_MS = 40
+
+
+async def grow_old(w: World, peers: list[Any]) -> None:
+    """Publishes until a leap from here would pay, and for some checkpoints and sealed snapshots more."""
+    began = peers[0].status["round"]
+    heavy = w.spawn(bulk(w, peers[0], 80))
+    await w.require("the world is old", lambda: peers[0].status["round"] > began + FAR_ROUNDS, 200)
+    for _ in range(2):
+        sealed = peers[0].status["sealed_snapshot"]
+        await w.require("a snapshot is sealed", lambda: peers[0].status["sealed_snapshot"] != sealed)  # noqa: B023
+    heavy.cancel()
+
+
+async def stumble(w: World, peer: Any, **how: Any) -> bool:
+    """Starts a peer, and hurts it before its leap, just after, and as it fetches history. Returns whether it leapt."""
+    dice, has_leapt = w.clients.dice("stumble", peer.name), False
+    await w.start(peer, **how)
+    for turn in range(5):
+        if turn:
+            has_leapt |= await w.until(lambda: peer.status.get("unfetched"), 10)
+        await sleep(dice.choice([0.05, 0.5, 2]) * dice.random())
+        kind = dice.choice(["kill", "power", "power", "stall", "pause", "cut"])
+        if kind == "pause":
+            await w.pause([peer], dice.uniform(0.2, 4))
+        elif kind == "cut":
+            await w.cut([peer], chain=peer.name)
+            await sleep(dice.uniform(0.2, 4))
+            await w.heal(peer.name)
+        else:
+            if kind == "stall":
+                w.strike("down", [peer], "stalled disk")
+                peer.disk.stall()
+                await sleep(dice.uniform(0.05, 1))
+            await w.kill(peer)
+            peer.disk.resume()
+            if kind != "kill":
+                w.reboot(peer)
+            await w.start(peer, **how)
+    return has_leapt
+
+
+async def owe_history(w: World, table: Table, leapers: list[Any], leaps: list[bool]) -> None:
+    await w.settle("P30", "leaps")
+    for peer in leapers:
+        is_whole = await w.until(lambda: peer.status.get("unfetched", 1) is None, RECOVERY_S)  # noqa: B023
+        w.expect("P69", f"{peer.name} has fetched what it skipped", is_whole)
+    await table.owe("leaps")
+    if not any(leaps):
+        raise Misfire("nobody leapt")
+
+
+async def leaping_newcomers(w: World) -> None:
+    """Two newcomers with the first ticket, and an archive, lose power as they leap. Their servers suffer too."""
+    await reboots_lose_writes(w)
+    table = Table(w)
+    peers = await table.open(5, round_ms=ROUND_MS)
+    ticket = (await w.cli("status", "--data", peers[0].dir, "--ticket"))[1]
+    await gather(grow_old(w, peers), table.patch(peers))
+    new = [await w.add(), await w.add("--follow-only"), await w.add("--archive", "--follow-only")]
+    w.write("leapers", peers=[it.name for it in new])
+    for peer in new:
+        table.watch(peer)
+        w.clients.keep(table.play(peer, 3))
+    comings = [stumble(w, peer, command=["join", ticket]) for peer in new[:2]] + [stumble(w, new[2], join=peers[:3])]
+    *leaps, _ = await gather(*comings, harry(w, peers[1:], 20, at_once=1))
+    await owe_history(w, table, new, leaps)
+
+
+async def leaping_members(w: World) -> None:
+    """Members with games die with keyed calls open, and leap with an intact, an old and an empty log."""
+    await reboots_lose_writes(w)
+    table = Table(w)
+    peers = await table.open(7, round_ms=ROUND_MS)
+    _, restored, emptied = away = w.dice.sample(peers[1:], 3)
+    stayed = without(peers, *away)
+    copy = await w.backup(restored)
+    await sleep(4)
+    await kill_unawares(w, away)
+    await gather(grow_old(w, stayed), table.patch(stayed))
+    w.restore(restored, copy)
+    w.empty_log(emptied)
+    for peer in away:
+        peer.disk.take_as_durable()
+        w.spawn(keep_calls_open(w, peer))
+    w.write("leapers", peers=[it.name for it in away[:2]])
+    leaps = await gather(*(stumble(w, peer, join=stayed if peer is emptied else ()) for peer in away))
+    await w.settle("P30", "leaps")
+    await w.kill(*peers)
+    w.reboot(*peers)
+    await start_all(w, peers)
+    await owe_history(w, table, away, leaps)
+
+
+def leapers_readings(f: Facts) -> list[Row]:
+    leapers = {peer for it in f["leapers"] for peer in it["peers"]}
+    return [it for it in f["reading"] if it["peer"] in leapers]
+
+
+def leaps_lose_nothing(f: Facts) -> Iterator[str]:
+    """These peers have every event before their leap, or are archives, and the world retains all."""
+    for reading in leapers_readings(f):
+        for gap in (it for it in f.items[reading["reading"]] if it.get("reason") == "lost"):
+            yield f"{read_by(f, gap)}: a `lost` gap from {gap['after']} to {gap['through']}, which others retain"
+    yield from direct(f, "P69")
+
+
+def a_leap_leaves_a_gap(f: Facts, rows: list[Row]) -> None:
+    event = next(filter(has_position, (it for reading in leapers_readings(f) for it in f.items[reading["reading"]])))
+    gap = {"type": "gap", "reason": "lost", "after": event["position"], "through": event["position"] + 1000}
+    insert(rows, event, {name: event[name] for name in ("k", "t", "reading", "history")} | gap)
+
+
+trial(cores=2, seconds=200)(leaping_newcomers)
+trial(cores=2, seconds=200)(leaping_members)
+promise(69, "a leap takes nothing from a reader")(leaps_lose_nothing)
+plant("P69")(a_leap_leaves_a_gap)
+wrong_answer("P69")
