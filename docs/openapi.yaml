@@ -59,7 +59,7 @@ paths:
       operationId: stages
       summary: How long each stage of a round has taken at this peer, and what slow rounds waited for
       description: |
-        Counts since the start, of the rounds that had events. `docs/scenarios.md` lists the roles, stages and waits, which may change between releases.
+        Counts since the start, of the rounds that had events. `docs/lab.md` lists the roles, stages and waits, which may change between releases.
       responses:
         "200":
           description: The counts.
@@ -712,7 +712,7 @@ paths:
 
         The call may be repeated, and must be after the peer restarts. A player's first commitment counts,
         and any call reveals it. The showdown's own events start with the byte 0xff and `showdown`; skip
-        them. `docs/game-layer.md` has the limits.
+        them. `docs/rules.md` has the limits.
       requestBody:
         required: true
         content:

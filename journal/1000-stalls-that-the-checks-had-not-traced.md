@@ -5,7 +5,7 @@ All are from [real processes](1102-the-audits-runs.md). No answer was wrong, and
 ## A bare quorum stood still (`oblivion`, seed 9305)
 
 Two of six seats were killed, so each of the other four was needed. Six trials shared four cores, and the peers ran at a low priority. Nothing was delivered for 1.5 s, and in that time one of the four took 1.3 s over a status.
-Two others said `holding` before the usual 3 s. A peer does that after 1 s if it hears fewer than a majority, as it would with a third seat silent. So this is [the documented wait](../docs/guarantees.md#when-the-world-holds) for a quorum, caused by [a lack of processor time](392-calls-that-hang.md).
+Two others said `holding` before the usual 3 s. A peer does that after 1 s if it hears fewer than a majority, as it would with a third seat silent. So this is [the documented wait](../docs/guarantees.md#when-the-world-halts) for a quorum, caused by [a lack of processor time](392-calls-that-hang.md).
 
 | Run | The slowest status | The longest stall |
 |---|---|---|

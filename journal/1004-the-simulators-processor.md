@@ -21,7 +21,7 @@ The default machine is a player's: one peer, four cores, and a game on two of th
 | The same, on the default machines | 585/729; 596/701; 586/716 |
 
 So the new vote costs an idle world about 25 ms, and the model adds 20 to 50 more at the p99. It reproduced the collapse of the old code, at 50 to 65% of calls accepted and a median of 3 to 5 s, where 1,000 real peers had 44 to 50% and 6 s.
-It also made four tests of small worlds fail: [1083](1083-what-the-processor-model-found.md). [The simulator's page](../docs/simulator.md#the-processor) compares it with real swarms.
+It also made four tests of small worlds fail: [1083](1083-what-the-processor-model-found.md). [The simulator's page](55-simulator.md#the-processor) compares it with real swarms.
 
 **It is still optimistic.** On one machine of 32 cores the real p99 is two to three times the simulated one with the default costs, and one and a half to two times with the dearer costs of `busy-machines`. Even 260 simulated peers (589/723 and 595/937) beat 175 real ones.
 A likely cause, which was not tested, is that a real peer has several threads that each wait for a core, and that 32 virtual cores are not 32 whole ones. The defaults were not fitted again.

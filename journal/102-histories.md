@@ -33,7 +33,7 @@ That is reasoning: we could not show the cost. `sim scenarios/two-losses.toml --
 
 ## The fuzzer
 
-Seeds from 4,000,000 on have an owner who recovers any peer that holds, on both sides of a cut and in histories that were already given up ([simulator.md](../docs/simulator.md#recoveries)). All figures are simulated.
+Seeds from 4,000,000 on have an owner who recovers any peer that holds, on both sides of a cut and in histories that were already given up ([simulator.md](../docs/lab.md#the-fuzzer)). All figures are simulated.
 It found two faults in the core, which the stories had missed:
 
 - **A refused call was delivered** (seed 4000589). The rest of the world had sealed the call, but its publisher had not heard. A recovery at the publisher voided the parcel, and the call was queued again and then refused as busy.

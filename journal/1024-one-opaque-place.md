@@ -52,3 +52,27 @@ One expected failure could never pass: it asked a trusted folder to serve a bare
 **802 stays open for bare positions.** The ordeal's promise P20 and the expected failure of 802 were at first narrowed to fit this rule. That made the yardstick weaker, so both are back as they were, beside the test for places.
 
 What is still open has the expected failures `known_issue_a_bare_position_is_refused_by_a_peer_that_has_not_heard_of_its_history` and `known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start`.
+
+## Judging a place in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### How a peer judges a place
+
+A peer refuses a place that a recovery is known to have given up. It then compares the checksum with its own. If the place has none, the peer serves it only where it can mean one thing:
+
+| The peer knows of | It serves without a checksum |
+|---|---|
+| No recovery and no trusted start | Any position |
+| A recovery | A bare position up to the earliest branch of any recovery, and any position with its history |
+| A start with `--trust-folder`, of itself or of more voters than may lie | Only position 0, since no peer can tell a move from a restored backup |
+
+A stream waits at a place that its peer has not reached. But a world's only seat refuses one with a checksum as `given_up`, once it has been live for 32 rounds and 3 s more.
+
+A bare position means the history of the peer that is asked, so **only a whole place is safe to take from one peer to another.**
+After voters have restarted, a place with no checksum among the events that they then sealed waits a few seconds, until the world would know of a trusted start.
+
+A peer has the checksum of each position that it retains, and of the last one that it dropped. An earlier place gets a `lost` gap.
+A peer that skipped to a checkpoint never had the event there, and takes that position's checksum from the checkpoint. If the event is from before the world moved to ledger version 1, the checkpoint lacks it.
+The peer then makes one from the checkpoint's hash, which other peers recognise too, but it cannot compare theirs.
+At the peer's last position, `given_up` waits for a later event, or until the peer has been live for 32 rounds and 3 s. Showdowns are not checked.

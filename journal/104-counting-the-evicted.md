@@ -66,3 +66,62 @@ It was not built. We keep the risk, and accept the stop.
 ## A check that could not fail
 
 The handover search first passed with the fix switched off. It looked for two quorums that share only liars, and seven seats with f = 1 have a seat to spare from rounding. It now also compares f itself.
+
+## The figures in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### After evictions
+
+In each **loss** above, 35% of the members are evicted, all of them honest, and nobody joins. A cut is enough. The liars then are a larger share of the rest, so L is not
+taken of the N members alone, but also of the E who were evicted in the last two hours and have not been replaced:
+
+    L = the lesser of ⌊(N + E) / 10⌋ and ⌊(N − 1) / 3⌋
+
+Where everyone sits f = L, and in a sample f follows from L as above. For a world of 10,000 with 1,000 liars:
+
+| Members left | Liars | f | q | One draw's risk | Outage survived | One draw's risk if E were ignored |
+|---|---|---|---|---|---|---|
+| 10,000 | 10% | 352 | 1,201 (58.6%) | 7 × 10⁻³¹ | 37% | |
+| 6,500, after one loss | 15.4% | 474 | 1,262 (61.6%) | 8 × 10⁻³¹ | 34% | 0.04 |
+| 4,225, after two | 23.7% | 643 | 1,346 (65.7%) | 4 × 10⁻³¹ | 30% | 1 |
+
+**The second loss** meets that larger quorum. Where everyone sits it always leaves one: 42% of the first members remain, and 37.5% are needed. In a sample, the chance that it does not is:
+
+| First members | A fresh council | 6% worn, the most at 5% churn a minute | The stalest | The same three, with 1% dead besides |
+|---|---|---|---|---|
+| 5,000 | 10⁻¹³ | 4 × 10⁻⁹ | 7 × 10⁻⁷ | 2 × 10⁻¹⁰, 8 × 10⁻⁷, 4 × 10⁻⁵ |
+| **10,000** | **5 × 10⁻⁵** | **0.002** | **0.012** | 0.001, 0.013, 0.06 |
+| 20,000 | 0.002 | 0.018 | 0.07 | 0.011, 0.07, 0.2 |
+| 100,000 | 0.009 | 0.06 | 0.16 | 0.04, 0.16, 0.34 |
+
+So it is under one in 50 at 10,000 members, and more in much larger worlds under churn. There 2,048 seats cannot give both that and the risk of 10⁻⁶, and we keep the risk:
+a world that stops goes on when enough seats return. For the ten seconds between a loss's evictions and the next council, the chance is 0.06 at 10,000.
+
+**Ordinary churn** adds little to E, though half of its departures are crashes, because newcomers replace them. N + E is then about the most members that the world has had in two hours.
+If that is 1% or 2% above N, f is 355 or 358, and the quorum 58.7% or 58.8%. A world that empties slowly through an evening cannot be told from one that is being knocked out, and has the larger quorum meanwhile.
+
+**Time is the limit.** After two hours E is forgotten, and if the liars have stayed and nobody has joined, the last column of the first table applies.
+guarantees.md lists what a patient attacker can do. A world that must bear that should be set to more liars, or keep them well under its setting with certificates.
+
+### Evictions
+
+A member that stays silent is *evicted*: the others drop it from the roster, by a rule that liars cannot abuse. One that was evicted joins again by itself.
+
+A partition or a flood is enough to get honest members evicted, and the liars then are a larger share of the rest. So a council's f follows from the members
+**plus those evicted in the last two hours whom no newcomer has replaced** ([`census.rs`](../crates/chain/src/census.rs)). With a tenth of liars, two losses of 35%
+within an hour leave the risk at 10⁻⁶ a year at any size, until at least an hour after the second. The price is a larger quorum: math.md has the figures.
+
+- A newcomer replaces a member that left politely before one that was evicted, so liars gain nothing by leaving and joining again. Members that only follow replace nobody.
+- Polite leaves never raise f, unless some voter has yet to say that it is ready. The seats are then drawn from fewer candidates, among whom the liars may be a larger share.
+- The owner's recovery forgets the evicted, so the owner vouches for the members that it keeps.
+- The count stops just under a third of the remaining members, so a world whose players keep crashing keeps a quorum down to two, and one of those can leave.
+- A loss is survived only if the first is over, which takes about 25 s, and a few more at 10,000 peers. Two at once are one of 58%, and the world holds.
+
+**What a patient attacker can do.** The roster cannot tell a player who is kept out from one who has gone for good. Each of these takes a world beyond the first assumption, and nothing warns of it:
+
+- Keep honest members out for **over two hours**, with nobody joining in their place. The world then takes its new size for the true one.
+- Knock out **70% or more** within two hours, in three steps or more. The liars are then a third of the rest. In a world of ten, that is seven members.
+- **Add liars** as it knocks honest members out, which looks like ordinary churn. That takes new identities, which certificates ration, or liars that have
+  stayed off the roster for two hours. A tenth of all players can become a ninth of the count in that way.
+- **Outstay** honest members who leave politely. No eviction is involved, and the liars' share simply grows.

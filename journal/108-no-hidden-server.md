@@ -106,3 +106,87 @@ These were tried on the scenario of seed 77090474, with `fuzz --scenario FILE --
 The last took five special cases in the choice of collectors, and did nothing for the scenario of seed 82080290 (10 of 12 stuck, against 8), so it was not kept. Nor did it help there to name
 the home that loses fewer keep-alives (14 of 24, as without), probably because links that have a connection stay on it.
 What is missing is that a relay offers no more than its line was measured to carry, and that links move when it refuses.
+
+## Contacts, relays and ports in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### On one network
+
+Hosts and their guests announce themselves by multicast DNS, over IPv4, and dial the peers of their world that they hear. So friends on a LAN find each other
+again after every address has changed, with no internet, and a guest can share the host's router. A newcomer still needs a ticket.
+
+Others on the network see that a peer is running, with its public key and port, but not its world. Nothing else that they send is kept. `--search-lan false` turns this off.
+
+### What a world needs
+
+- **A few peers that can be dialled**, such as a server or a player with a forwarded port. If the
+  address that others dial is not the machine's own, give it with `--advertise` or `--public-name`.
+- **At least two of them run with `--relay`**, if any player is behind NAT, so that no single one
+  is needed. Start them before those players come. Without a relay, peers behind NAT cannot reach
+  each other, and once they are many of the council the world holds.
+
+A peer can join through any member's contact, including one behind NAT, taken once that member is live. It learns
+its public address from the members that it dials. If that shows it to be behind NAT, it keeps a connection
+to two of the roster's relays, and publishes the address and one relay as its contact.
+
+| A contact | Means |
+|---|---|
+| `KEY@ADDRESS` | The peer can be dialled directly, as far as it can tell |
+| `KEY@ADDRESS~ADDRESS` | The same, and it is a relay |
+| `KEY@ADDRESS~RELAY` | It is behind NAT, and that relay reaches it |
+| `KEY@ADDRESS~0.0.0.0:0` | It is behind NAT and has found no relay |
+| `KEY@IP:9~RELAY` | Its router has random ports. Port 9 stands for one that is not known |
+
+| One end | The other end | The link |
+|---|---|---|
+| Can be dialled | Anything | Direct |
+| NAT that keeps ports | NAT that keeps ports | Starts on a relay, and is direct once both have knocked |
+| NAT with random ports | Any NAT | Stays on a relay, unless both have IPv6. Gossip uses it for events only while the peer has fewer than eight direct links, and the peer looks for more of those |
+
+Besides its 32 neighbours and its near sources, a peer in a large world keeps connections to five hubs, or up to 15 if it publishes much. A hub keeps them to the other hubs (up to 89), to the
+feeders (32 to 67) and to the peers that chose it. They are dialled when the council is drawn, before it sits. Only peers that can be dialled become hubs or feeders, if there are enough.
+
+Two players behind one router meet directly with `--search-lan true`, or if the router loops traffic back, and else at a relay. A network
+that blocks UDP cannot play, and nor can one whose MTU is under 1,280 bytes on IPv6 or 1,260 on IPv4.
+
+When a relay dies, its links move to another in about two seconds. When a peer's address changes, it
+dials its links again and publishes a new contact. A restarted peer goes back to its port, its
+relay and its player's contacts (kept in `DIR/address`), so contacts stay good even if the whole world restarts.
+
+A router may go on forwarding a guest's packets to a host's old address on its own network. So a guest that has heard nothing for 5 s also knocks from a fresh port. If only that is answered, it uses that port for 200 s, while the router forgets the old flow.
+
+If too many come back at new addresses, no new contact can be sealed. Peers that hold then give their
+addresses to whomever they can reach, and gossip what they have heard. One address that still works is
+enough: a member's, a recent leaver's, or any contact given with `--join`, even one that has no log yet. A large world needs
+lasting contacts for that, since a peer tries only two members of the roster every few seconds.
+
+### Port mapping and IPv6
+
+Once members on the internet have shown a peer that it is behind NAT, it asks its router to forward its port, by PCP, NAT-PMP or UPnP.
+Only a relay on a private network, such as a host, or a peer with a `--public-name` asks sooner: by UPnP, at its start and whenever its address changes. `--no-port-mapping` forbids both.
+It asks for the port that it listens on, and takes another if that is refused. Old tickets may name either, so it keeps the last four in `DIR/ports` and goes on asking for them all.
+The peer renews each lease while it runs, and lets it expire afterwards. If the router grants only permanent leases, such a peer takes one and closes the port when it stops. After a crash that port stays open until the peer's next stop.
+By UPnP it follows only a machine on the local network, and only to that machine. An answer may take 64 KiB, and all of them together five seconds.
+
+A granted port goes into the contact only if it is on the address that the members see, which rules out a router behind a carrier's NAT.
+A firewall may still block it, so the contact keeps its relay until a member that the peer never sent to gets in. That proof lasts ten minutes,
+since a router that restarts forgets its mappings.
+
+A machine with a public IPv6 address listens on that too, unless `--listen` names one interface. Contacts do not carry it.
+Two peers that meet on a relay exchange their IPv6 addresses there, and both knock, which opens both firewalls.
+A peer with IPv6 alone must be given `--listen [::]:PORT`, and reaches only peers whose contacts are IPv6.
+
+`sudo scripts/home-routers --forwarding upnp` tests this against miniupnpd, and `--forwarding pcp` and `--ipv6` the rest.
+
+### Running a relay
+
+`--relay-mbit-s` caps what it sends for others, keep-alives included (default 100), and one machine, whatever its keys, gets three eighths of
+that at most, and a quarter toward any one other. In all it never carries more than it has measured its uplink to be. It takes about a thousand clients. `murmuration_relayed_bytes_total` in `/metrics`
+counts what it has carried. Most clients cost it one small packet a second. One with random ports and no IPv6 has
+its links to other homes relayed, in both directions. [The journal](42-home-routers.md) has
+measurements; `sudo scripts/home-routers` repeats them.
+
+Give a relay a fast line. In a world of up to 48, friends spare a relay whose line is slow: they drop the links that it would carry. If it is one of only two peers
+that can be dialled, or the only one, it then hands each event to everyone, and all wait a little longer. Twenty simulated friends can thus play at two events a second through a host on 1 Mbit/s,
+with a median of 1.3 s. Many more friends or events stall such a world.

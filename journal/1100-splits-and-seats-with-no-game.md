@@ -5,7 +5,7 @@ Two games against two diverged, and nobody was told. And where the only voter wa
 The same cause left one against one, three different games, and two against one among four seats untold.
 
 **The rule.** There is a jury: the seats, or the other members if no seat runs a game. A game that is not ahead of every rival in the jury's reports is told. A seat with no state of its own gives way to the jury's majority.
-[The guide](../docs/snapshots.md#splits) has the details, and [`comparison.rs`](../crates/core/src/sync/comparison.rs) the code.
+[The guide](../docs/events.md#desyncs) has the details, and [`comparison.rs`](../crates/core/src/sync/comparison.rs) the code.
 
 The rule for when a seat has no game has since been narrowed, in [1121](1121-guests-that-overrule-a-running-game.md).
 

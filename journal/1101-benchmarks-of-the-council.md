@@ -73,7 +73,7 @@ murmuration-lab sim scenarios/skyreach.toml --seed K      # 35 minutes on 8 core
 murmuration-lab swarm scenarios/skyreach.toml --program murmuration --peers 140 --seconds 60 --seed 721 --hosts ...
 ```
 
-The real peers were the shipped program, with the scenario's network below QUIC ([swarm.md](../docs/swarm.md)). They took 14 to 24% of a core on each machine's average, **and the busiest 51%**.
+The real peers were the shipped program, with the scenario's network below QUIC ([swarm.md](../docs/lab.md#real-peers)). They took 14 to 24% of a core on each machine's average, **and the busiest 51%**.
 
 **The council costs 60 ms.** The sampled vote had a p99 of 780 and a slowest delivery of 1,600 at 10,000 peers, though it could be split. Its figures are in
 [the journal](67-benchmarks-of-the-sampled-vote.md). So are the comparisons with JGroups, NATS, iroh-gossip and EpTO as published, which have not been repeated. Nor has the run of 1,000 real peers.

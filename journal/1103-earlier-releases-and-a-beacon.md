@@ -4,7 +4,7 @@ The manual keeps only the latest figures, and only the design that was chosen. T
 
 ## Real peers
 
-"The last release" is `9709835`. [The benchmarks](../docs/benchmarks.md#real-peers) give the command and the workload.
+"The last release" is `9709835`. [The benchmarks](6601-benchmarks-of-many-commits.md#real-peers) give the command and the workload.
 
 These runs are on one machine of 32 cores (AMD EPYC), with real joins and 30 s of load. They keep about three quarters of the cores busy. *Stolen* cores are those that the machine's other tenants took.
 The two rows of 240 peers ran in turn, under the same harness.
@@ -67,10 +67,66 @@ counting the tick.
 
 ## The simulator beside real peers
 
-This table sets [the model of the processor](../docs/simulator.md#the-processor) beside real runs of `skyreach` at `77618c8` and `8d3d7b3`, with the costs of that time, on one machine of 32 cores, with `other_cores = 2.5` for the harness.
+This table sets [the model of the processor](55-simulator.md#the-processor) beside real runs of `skyreach` at `77618c8` and `8d3d7b3`, with the costs of that time, on one machine of 32 cores, with `other_cores = 2.5` for the harness.
 Each cell has the range of three seeds, in ms. The real figures are from runs that lost under one core to other tenants.
 
 | Peers | Real p50, p99 | With the default costs | With those of [`busy-machines`](../scenarios/busy-machines.toml) |
 |---|---|---|---|
 | 175 | 864 to 914, 1,412 to 1,933 | 568 to 585, 702 to 715 | 646 to 680, 834 to 1,118 |
 | 200 | 1,028 to 1,114, 1,962 to 2,608 | 567 to 838, 839 to 1,284 | 738 to 751, 1,044 to 1,370 |
+
+## The model's estimates
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### The draw
+
+The seats go to the members whose keys hash lowest under a seed. With L liars among those who can sit, the number that one seed
+seats is hypergeometric:
+
+    P(more than f) = Σ over k > f of C(L, k)·C(n − L, s − k) / C(n, s)
+
+**The seed is the chain's hash, and liars can grind it,** by varying an event of the round that ends an epoch. We do not try to stop
+that. We count it: f is the least number for which 2⁸⁰ tries together stay under 10⁻⁶, so that one try has 8 × 10⁻³¹. For 2,048 of 10,000,
+where 205 liars are expected, **f = 352 and q = 1,201**.
+
+- *Why 2⁸⁰ a year.* A try takes about 35 hashes, since a seed that seats few of the first liars can be dropped. So that is 2⁸⁵ hashes, or 10¹⁸ a second
+  all year. In a busy world they must also be made while the round is open. A quiet world's chain can be foreseen.
+- *Withholding* a parcel, *rejoining* and *forcing a handover* each give another seed, which is one more try.
+- *Choosing keys* is no use, since a key is on the roster before the seed that ranks it is known, and changing one changes the seed.
+- *Outstaying* honest seats is no use: see below. Outstaying honest *members* raises L/n, which is what the setting bounds.
+  So do honest members that only follow.
+
+A beacon, whose seed liars cannot grind, [would save about a quarter of the seats](1103-earlier-releases-and-a-beacon.md#a-beacon), but needs a second protocol.
+Measured with `blst` on a busy Xeon: signing takes 0.18 ms, adding a
+signature to a sum 0.02 ms, checking one 1.1 ms, and checking a proof of 1,201 seats 3.0 ms
+(`cargo test --release -p murmuration-chain --lib -- --ignored --nocapture how_long`).
+
+### Latency and upload
+
+These are estimates. The 99th percentile of latency is a round, the wait for a draft or the stable age, the two steps of the vote, near round trips to hubs and
+followers, and 5(ε + d) round trips for repairs. Each step waits for the nearest quorum, on a globe like the reference one, which is how liars cost time.
+Upload is a little over one copy of each parcel, two packets' headers for it, its name from each source, the heartbeats, and the votes, sums and proofs.
+
+| Simulated, at 2,000 events/s | p99 in ms: planned | Simulated | Upload ÷ payload: planned | Simulated |
+|---|---|---|---|---|
+| 400 peers | 652 | 645 | 2.6 | 2.30 |
+| 10,000 | 721 | 727 and 791 | 2.76 | 2.16 |
+| 10,000, `stale-views` | 945 | 1,689 | 2.83 | 2.73 |
+
+The estimate takes every round to be sealed in its first attempt, and every large world to have strong lines. So it is close on a sound network, and too hopeful for a damaged one.
+benchmarks.md has measurements at scale.
+
+### At a million peers
+
+This is on paper only. The spread and the council scale: four far pushes in place of two, still 32 links, and the same 2,048 seats, of which 376 may lie.
+The stalest council outlives an outage of 35% in all but one case in 100,000. The wave is less sure, since a proof starts from 0.2% of the peers.
+**The roster breaks first**, because everyone keeps all of it.
+
+1. **Joining, at about 200,000.** A newcomer fetches a checkpoint of 160 bytes a member or more, 96 of them the vote key, and a fetch is
+   limited to 32 MiB. Without that limit, it would be 160 MB for each of 830 newcomers a second.
+2. **Churn, at about the same size.** At 5% a minute, a million peers make 830 joins a second. Every peer checks each one's proof of
+   possession, which takes over 1 ms: a whole core, and a fifth of one at 200,000.
+3. The roster refuses members beyond 2²⁰.
+
+The cure is to list only a sample of the players, and to have the rest follow the proofs without being on the roster.

@@ -19,7 +19,7 @@ so the rule is safe only while no liar can make a game pass for none. A model th
 | A subscription shows a game | A logger would keep a server from sealing anything. Not built |
 | **Only a folder that has never shown a game gives way, or one whose game says that it waits** | Kept |
 
-**The price.** A voter whose game has closed for good, or that was once asked for a snapshot by hand, seals no more of the guests' snapshots until its operator [tells it to wait](../docs/snapshots.md#where-no-seat-runs-a-game).
+**The price.** A voter whose game has closed for good, or that was once asked for a snapshot by hand, seals no more of the guests' snapshots until its operator [tells it to wait](../docs/events.md#voters-that-run-no-game).
 Guests whose games are closed count against a hash while their peers run.
 
 **What is left.** Until a voter's game first asks for a snapshot, most guests decide, and a guest that loads their state meanwhile is told of a desync only at the voter's next snapshot.

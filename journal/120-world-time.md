@@ -42,4 +42,4 @@ would see some twice. So they take positions, and a world opts in when it is mad
 | **Commit and reveal, in ordinary events** | Kept. It serves both, and the protocol knows nothing of it |
 
 A commitment carries its value encrypted, under a key that follows from the peer's secret. So a peer that restarts can reveal with nothing saved, which a plain hash of the value would not allow.
-A player can still refuse to reveal. [The guide](../docs/game-layer.md#dice-and-sealed-bids) says what a game should do about that.
+A player can still refuse to reveal. [The guide](../docs/rules.md#dice-and-sealed-bids) says what a game should do about that.

@@ -56,6 +56,6 @@ Afterwards one round in 806 was contested, over four more seeds. Its parcel had 
 
 ## The later runs
 
-These were at `c304a885`, and so before that repair. [The benchmarks](../docs/benchmarks.md#real-peers) have their figures. Eleven machines lost over a core in each of the two calm runs.
+These were at `c304a885`, and so before that repair. [The benchmarks](6601-benchmarks-of-many-commits.md#real-peers) have their figures. Eleven machines lost over a core in each of the two calm runs.
 In the best half minute, each second's p99 was from 820 to 940 ms. The worst peer's p99 was 33 s, and a peer on a machine that lost 3.9 cores had not caught up when its run ended.
 A peer that is behind replays besides its other work, so it should shed that work first. That was not built. **A p99 of 900 ms with no miss was not reached.**

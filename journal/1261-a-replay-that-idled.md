@@ -9,7 +9,7 @@
 | A limit of a fifth of the uplink | A trial reached 178,000. But a request is charged a sixteenth of its size, so on a fast line a peer could have the log read 3,000 times a second, and take none of it |
 | **Each chunk that is sent pays off part of its request** | Built. A peer that takes what it asks for is paced by the server's half of its idle uplink. One that does not is held as before |
 
-Every proof and signature is still checked. [The benchmarks](../docs/benchmarks.md#publishers-and-readers) have the figure of a release build. Three runs of `bench/sustain/catch_up.py`, with a development build on an overloaded machine, did not finish in 110 s each.
+Every proof and signature is still checked. [The benchmarks](6601-benchmarks-of-many-commits.md#publishers-and-readers) have the figure of a release build. Three runs of `bench/sustain/catch_up.py`, with a development build on an overloaded machine, did not finish in 110 s each.
 The script prints only at its end, so it is not known whether filling the log or the replay was slow.
 
 ## The advice

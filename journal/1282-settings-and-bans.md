@@ -30,3 +30,46 @@ So a ban is a revocation, and version 1 honours both in a world that needs no ce
 |---|---|
 | In the roster, and on each event | Up to 64 bytes a member in every checkpoint, and a new field in every stored block, since readers are served from blocks alone |
 | **A second signature, which only the certificate's text carries** | Chosen. A game publishes it once and keeps it in its own state, so snapshots have it. The protocol and the handshake are unchanged |
+
+## Settings and bans in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### What cannot change
+
+| Setting | Why |
+|---|---|
+| `--round-ms` | World time, the life of idempotency keys and every peer's clock are counted in rounds. Peers that learnt of a change at different moments would disagree on when each open round ends |
+| `--presence` | It decides what a position stands for, and a game that began without it would never learn who was there before |
+| `--voters` | A peer decides from its world file whether to apply as a voter, before it has any history. A lone named voter also relies on there never having been another |
+| `--certified`, once it is on | A peer that is new or has been away goes by its world file or its old log, and would refuse the links of everyone who could tell it otherwise. To let anyone in, certify anyone who asks |
+| `--rules` | It is checked before a peer starts. A module, by contrast, can be patched |
+| The owner's key and the invite | They are all that a newcomer has by which to tell the world from a forgery |
+
+### Revoking
+
+A revocation *bans* a key in any world, and voids the certificates that it has had. `world ban` is another name for the command.
+
+```sh
+murmuration world revoke --world world --player KEY --data peer     # through any live peer
+
+murmuration world revoke --world world --player KEY --print > signed    # or sign offline...
+curl -H "Authorization: Bearer $(cat peer/api-token)" --data-binary @signed localhost:7701/v1/commands
+```
+
+A revocation is an entry in the order, so every peer applies it in the same round. The player goes as
+a leaver does: it can publish and vote for 32 more rounds, and can read for 64 to 128, after which its
+links are closed. That delay is what lets any number of members expire at once without the world
+holding. An unmodified peer stops and says why. If the world stalls first, a peer with a seat keeps voting until the others can do without it.
+If you stop it sooner, start it again when they are running. A certificate issued later lets the player back in.
+
+A ban that would leave the player in is refused as `bad_request`: that of the only voter, and one that is dated before the player's certificate. Every way of banning but `--print` then dates the ban like that certificate,
+and for `--print` the refusal gives the value for `--through-ms`. A certificate that lifts such a ban must be dated later still. Among up to 48 voters, a ban waits up to 250 rounds for dead seats to be evicted, if the rest would have no quorum.
+
+Not covered:
+
+- In a world that needs no certificates, a banned player can come back with a new key, though not with what its old one owned.
+- A peer that has yet to catch up does not know of recent revocations, and will talk to their players.
+- The last voter is never dismissed. It plays on with an expired certificate until another can vote, and its status asks for a new one.
+- A ban does not void a certificate that is dated ahead and that the world has never seen.
+- A revoked player still has the invite, so it can cost a peer a handshake.

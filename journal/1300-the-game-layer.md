@@ -18,7 +18,7 @@ This entry was written after the layer, from its code and commits. The numbers o
 
 Besides its rules, the market now has 19 lines in Python and 16 in Node.js, with imports and a command line, and without blanks and comments. Two real peers played each through a disputed claim and a sealed auction.
 
-[The benchmarks](../docs/benchmarks.md#games) have the time that a move takes in each language. At `fafbc721`, a state a thousand times as large added at most two fifths to it, with one exception:
+[The benchmarks](6601-benchmarks-of-many-commits.md#games) have the time that a move takes in each language. At `fafbc721`, a state a thousand times as large added at most two fifths to it, with one exception:
 prediction in Rust clones the state each round, and went from 16 to 96 µs a move.
 
 **What is left.** A snapshot of 100,000 entries is the likely cause of the longest frames, 341 ms in Python and 193 in C#. It is taken on the game's thread.

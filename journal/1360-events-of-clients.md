@@ -40,3 +40,24 @@ The 1,077 had one contested round. **At 1,000 members the p99 is 11% over that o
 and a stream that is as large without clients is slower by half of the difference at 400. Keeping clients off the hubs and feeders did not help: 670 and 804 at 1,000, over 6 s.
 
 **Not built.** The signatures are checked in one batch when the round is applied, which delays its delivery by that long. Checking them as they arrive would take smaller batches, and would hold up each hop of the trees instead.
+
+## The rules for clients' events in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Clients' events
+
+A client signs each event with its own key, and its gateway carries that in a parcel. Every member checks the client's signature, and delivers the event with the client as its `broadcaster`.
+A gateway can therefore delay or drop an event, but cannot alter or repeat it. One that carries a forgery has its own parcels voided for about 20 s.
+
+| Rule | For a client |
+|---|---|
+| Exactly once | The world delivers one copy of a signed event, through however many gateways it is sent. It delivers none after the last round that the event names |
+| Idempotency keys | The world remembers them for ten minutes, whatever the client has lost. It keeps the receipts of the latest 65,536 keyed events of all clients together, which is 109 a second. A retry with an older key ends as unknown. Beyond about two million keys in ten minutes, it takes no keyed event until some have expired |
+| Order | An event names its client's last one that is still unanswered, and counts only after that |
+| Limits | A client has a member's limit on bytes a second, over all its gateways together |
+| Fair share | Keys cost nothing to make, so clients' events come out of their gateway's share. It divides half of that evenly among its busy clients, and keeps a quarter for its own game |
+| Certificates and bans | As for members, from the round that seals the change. A client has no day of grace when a world comes to need certificates |
+| Its key | It must not be a member's |
+
+The owner can make all clients read-only.

@@ -41,3 +41,25 @@ A gateway across the globe was the largest cost by far, since 1% of loss puts it
 **Removed.** At `5ae6c354` a gateway cut an excerpt of a snapshot for each client. Clients now fetch the pieces themselves, which a gateway reads once for all.
 
 What is still open has an expected failure, `known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s`.
+
+## What a client relies on, in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### What a client relies on
+
+After each round that has topics, the trustees sign a *head*, which holds one hash of all the topics' events so far. A gateway sends its client a *slice* of each such round:
+the events of the client's topics, and enough hashes to work out the head. The client hands out the events once that matches a head which most trustees have signed.
+The proof shows that they are then all the events of those topics.
+
+| | A member, or a client of the whole stream | A client of some topics |
+|---|---|---|
+| Order and completeness rest on | A quorum of the council | Most of the trustees. With the world's share of liars, no draw gives liars either |
+| An event is its publisher's because | It checks the signature itself, however many lie | Most of the trustees have checked it |
+| Its stream goes on while | A quorum runs | A quorum, most trustees and one of the three to twelve seats that add up their signatures run |
+
+Trustees sign only while some member has clients of topics, and for up to ten minutes after that. A world that has none pays nothing for heads.
+Until a stored world has moved to ledger version 1, an event with a topic is refused as `busy`.
+
+A topic adds its name and 2 or 3 bytes to an event. A client pays for each topic that it takes, even a silent one, so a few broad topics cost less than many narrow ones.
+The benchmarks have the figures.

@@ -55,5 +55,5 @@ We suppose that it spreads the drafts out in time, so that more reports fall bet
 **What is left** are the peers of the one or two machines that lose over 2 of their 8 cores. They are 2 to 4% of all, and so set the p99. Which of their roles holds them back has not been traced.
 
 **The last question** is what the final build does on those machines, and whether twice as many carry 20,000 real clients besides.
-[The benchmarks](../docs/benchmarks.md#on-a-thousand-real-peers) have the second run. The first, of `fc16d116` on seed 14104, had a p50 of 696 ms, a p99 of 1,146, 58 hung calls and 3,764 misses, with 0.5 and 2.4 cores stolen. It still had a stop of 0.6 s, and its p99 was no better than before. All its misses were at peers of one region and one kind of line, so probably at a single peer.
+[The benchmarks](6601-benchmarks-of-many-commits.md#on-a-thousand-real-peers) have the second run. The first, of `fc16d116` on seed 14104, had a p50 of 696 ms, a p99 of 1,146, 58 hung calls and 3,764 misses, with 0.5 and 2.4 cores stolen. It still had a stop of 0.6 s, and its p99 was no better than before. All its misses were at peers of one region and one kind of line, so probably at a single peer.
 **A p99 of 900 ms with no miss was not reached.**

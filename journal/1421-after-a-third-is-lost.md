@@ -1,6 +1,6 @@
 # 1421. Why calls hung after a third of a world was lost
 
-`two-losses` had 16 hung calls at 100 simulated peers. On 1,000 real peers, a power cut and a partition of a third left [1,512](../docs/benchmarks.md#real-peers).
+`two-losses` had 16 hung calls at 100 simulated peers. On 1,000 real peers, a power cut and a partition of a third left [1,512](6601-benchmarks-of-many-commits.md#real-peers).
 
 ## No rule answers every call in time
 

@@ -1,6 +1,6 @@
 # 1442. High rates: what is met, and what is missed
 
-All runs are simulated, with the processor charged. Each figure is from one short run. [The benchmarks](../docs/benchmarks.md#high-rates) have the rows, and [1240](1240-reliable-trees.md) and [1241](1241-a-crowded-world.md) the earlier trials.
+All runs are simulated, with the processor charged. Each figure is from one short run. [The benchmarks](6601-benchmarks-of-many-commits.md#high-rates) have the rows, and [1240](1240-reliable-trees.md) and [1241](1241-a-crowded-world.md) the earlier trials.
 
 ## 5,000 events a second
 

@@ -28,7 +28,7 @@ The busiest client was then sent 110 kbit/s, against 95, as so short a run still
 
 ## A page
 
-[The benchmarks](../docs/benchmarks.md#in-chromium) have the figures. **A page takes 20% of a core, where 10% was the goal.** Nine tenths of that is in the page's own process, which checks ten signed heads a second.
+[The benchmarks](6601-benchmarks-of-many-commits.md#in-chromium) have the figures. **A page takes 20% of a core, where 10% was the goal.** Nine tenths of that is in the page's own process, which checks ten signed heads a second.
 Each is a pairing, and WebAssembly has no wide multiplication, so `blst` loops over limbs of 32 bits. This table has about one such check in Node.js, twice each, on a busy machine.
 
 | Clang's flags for `blst` | ms | kB with gzip |

@@ -1,6 +1,6 @@
 # 1483. Clients' events overload members on busy machines
 
-**The problem.** 3,000 real clients on 1,000 real peers failed twice, on machines that were 68% busy: [the benchmarks](../docs/benchmarks.md#on-a-thousand-real-peers) have the figures. No stream was wrong. Rounds were sealed nearly in time, but calls were refused or waited for seconds.
+**The problem.** 3,000 real clients on 1,000 real peers failed twice, on machines that were 68% busy: [the benchmarks](6601-benchmarks-of-many-commits.md#on-a-thousand-real-peers) have the figures. No stream was wrong. Rounds were sealed nearly in time, but calls were refused or waited for seconds.
 
 The guesses were that the crowd piled onto a few gateways, or onto hubs and weak lines. The simulator needs neither. These runs have 80 members and 2,000 events a second, for 12 s with seed 1. No shipped client ran in them, so no event was sent twice.
 

@@ -22,7 +22,7 @@ The limits of [1206](1206-calls-after-a-choked-downlink.md), [1207](1207-limits-
 | `known_issue_a_member_falls_behind…` | Removed, while its row stayed | None of its 900 seeds has a miss now, so the removal was right. The row is gone too |
 | The checker's hung calls | With clients, a later try of any accepted call was excused, even a member's | Each try is recorded with its peer, and is judged by that peer's health |
 | The checker's order of calls | Clients' events were excused | A client's event must follow its calls that had been accepted before it was made |
-| `the_mark_of_a_ticket…when_no_witness_answers` | It no longer lost any answers | Lost for good, they keep the newcomer out, though never misled: by [the rule](../docs/trust.md#the-rule) some peer must agree. The story is back with the same times. Every witness stays mute, and one other member answers in the second half |
+| `the_mark_of_a_ticket…when_no_witness_answers` | It no longer lost any answers | Lost for good, they keep the newcomer out, though never misled: by [the rule](1260-trustees-and-handovers.md#the-rule) some peer must agree. The story is back with the same times. Every witness stays mute, and one other member answers in the second half |
 
 ## As strict
 

@@ -16,7 +16,7 @@ A seat takes about that long to leave. If it answered the first call and then st
 | Forget any adviser that falls silent | One that had named another checkpoint would lose its objection by rebooting. Not built |
 | **Forget one that has named nothing and has been silent for 4 s** | Built, for peers with no history |
 
-The time for objections starts again at that adviser's last word, and it counts again as soon as it is heard. So liars need it to be silent for as long as [the rule](../docs/trust.md#what-old-keys-can-still-do) asks of one that never answered.
+The time for objections starts again at that adviser's last word, and it counts again as soon as it is heard. So liars need it to be silent for as long as [the rule](../docs/security.md#what-old-keys-can-still-do) asks of one that never answered.
 A member with a history forgets nobody, because the silent one may have rounds that a skip would lose.
 
 **Wrong guesses.** That its one running contact had a line of 1 Mbit/s, or was a hub with no uplink to spare.

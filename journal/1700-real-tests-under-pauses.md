@@ -22,5 +22,5 @@ In two traced runs, single events of 16 KiB were refused as busy for 20 to 42 s,
 
 ## Two changed tests
 
-- `the_mark_of_a_ticket…when_no_witness_answers` is as strict on safety: its first half is unchanged, and the newcomer must still find the true history. It asks less for progress, since one member that is no witness now answers. [The rule](../docs/trust.md#the-rule) requires that.
+- `the_mark_of_a_ticket…when_no_witness_answers` is as strict on safety: its first half is unchanged, and the newcomer must still find the true history. It asks less for progress, since one member that is no witness now answers. [The rule](1260-trustees-and-handovers.md#the-rule) requires that.
 - The patient flood's test searches 48 seeds, not 12. It expects a failure, with the same limit, and a broken order does not satisfy it. But only one panic of each eight seeds is seen, so a slow seed can hide another's violation.

@@ -22,7 +22,7 @@ Among 400 simulated peers of `uneven-machines` it raised the p50 from 687 to 709
 In the collapse of the first run, hubs sent their reports within 10 ms of the cutoff, while every peer measured hops that were over 200 ms late. So the peers had time, and the network was slow.
 The harness's router has four threads, each with the work of about five peers and the share of one. Packets waited in the device's queue, which the router's own lag does not count, and 11,532 were dropped.
 
-**Its threads now have the share of nine peers.** That changes the harness, and makes no peer faster. [The benchmarks](../docs/benchmarks.md#real-peers) therefore run the earlier build under this harness too.
+**Its threads now have the share of nine peers.** That changes the harness, and makes no peer faster. [The benchmarks](6601-benchmarks-of-many-commits.md#real-peers) therefore run the earlier build under this harness too.
 
 ## Our own tracing misled us next
 

@@ -18,7 +18,7 @@ The run still failed: its slowest delivery took 4,029 ms, its worst peer's p99 w
 
 **The last question** is what the untraced release build does in three minutes on two fresh seeds, and whether the new rule of the vote keeps every stream whole through a power cut and a partition.
 
-[The benchmarks](../docs/benchmarks.md#real-peers) have those three runs. Every stream was whole, and in the calm ones the world never stopped for over 0.7 s. But their p99 was 1,592 and 1,401 ms, with misses and hung calls, and one peer gave 75% of its line.
+[The benchmarks](6601-benchmarks-of-many-commits.md#real-peers) have those three runs. Every stream was whole, and in the calm ones the world never stopped for over 0.7 s. But their p99 was 1,592 and 1,401 ms, with misses and hung calls, and one peer gave 75% of its line.
 The median machine lost 1.4 cores, which is twice as many as before, and the peers of the worst waited for a core half of the time. That is the likely cause.
 The runs were not traced, and the builds of [1402](1402-a-thousand-real-peers-again.md), which had 1,115 and 1,146 ms, were not run on those machines. So a regression is not ruled out.
 

@@ -40,7 +40,7 @@ Latency is the main figure, so there are still 16. Twelve cost next to no latenc
 
 ## The aims for a member and a seat are missed
 
-[The benchmarks](../docs/benchmarks.md#real-peers) have three runs with little stolen. Three more of the same series had 1.5, 3.7 and 14.4 cores stolen, and a p99 of 773, 1,303 and 4,099 ms, so the last two failed the scenario.
+[The benchmarks](6601-benchmarks-of-many-commits.md#real-peers) have three runs with little stolen. Three more of the same series had 1.5, 3.7 and 14.4 cores stolen, and a p99 of 773, 1,303 and 4,099 ms, so the last two failed the scenario.
 In the first two of those a member took 9.3 and 9.4%, a seat 11.8 and 11.9%, and a hub 17.3%. Builds with and without the AVX-512 flag took turns, and ran alike, since that processor lacks it.
 
 This is an estimate of the floor with today's protocol and libraries, in ms for each round of 100 ms, which is also percent of a core.

@@ -4,7 +4,7 @@ With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters i
 
 **The scenario has changed.** Links now turn away a flood for the round under way, so where hubs draft the lab's flooders stamp six rounds ahead. With `flood_ahead_rounds = 0`, 200 peers had a p99 of 1,147 ms over 30 s, which flatters the defence.
 
-[That run](../docs/benchmarks.md#simulated-peers) had a mild onset, with a p99 of about 2 s for the calls of its first 1.5 s. On seed 11, before the second cure below, half of the calls of the first 8 s took over 1.45 s, and five hung. That seed was not run again.
+[That run](6601-benchmarks-of-many-commits.md#simulated-peers) had a mild onset, with a p99 of about 2 s for the calls of its first 1.5 s. On seed 11, before the second cure below, half of the calls of the first 8 s took over 1.45 s, and five hung. That seed was not run again.
 
 ## Cures
 
@@ -35,6 +35,6 @@ In the run of 60 s, three newcomers never joined. We did not trace those, but [8
 It does so at `ad24e1c8` too, with all ways but the floods. It joins if the world lists three lasting contacts, so we guessed that too many of its own contacts lie.
 
 A trace bears that out. Peer 88 has an old ticket that names peers 43, 47 and 48. The last two have stopped before it starts, and 43 is a cheater, which names only a false checkpoint.
-No honest peer that it names can be reached, so [the rule](../docs/trust.md#the-rule) rightly believes nothing. The members that it could ask instead are all named by the liar. Its status gives no advice in the 15 s that the run leaves it.
+No honest peer that it names can be reached, so [the rule](1260-trustees-and-handovers.md#the-rule) rightly believes nothing. The members that it could ask instead are all named by the liar. Its status gives no advice in the 15 s that the run leaves it.
 
 **Tests.** `known_issue_a_flood_slows_a_world_with_hubs_for_its_first_seconds` and `known_issue_a_newcomer_may_never_join…`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).

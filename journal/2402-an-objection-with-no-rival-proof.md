@@ -4,7 +4,7 @@
 
 **Cause.** An objection counted for only 10 s unless it came with rival handovers, and a liar can withhold those.
 
-**Fix.** [Fewer than six keys](../docs/trust.md#objections) overrule only an objector whose own handovers contradict it, or a stranger. One key overrules nobody. A peer that got in by signatures alone also goes on asking the peers of its ticket, where no lasting contacts are listed.
+**Fix.** [Fewer than six keys](1260-trustees-and-handovers.md#objections) overrule only an objector whose own handovers contradict it, or a stranger. One key overrules nobody. A peer that got in by signatures alone also goes on asking the peers of its ticket, where no lasting contacts are listed.
 
 | Option | Verdict |
 |---|---|

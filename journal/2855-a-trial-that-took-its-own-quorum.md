@@ -4,7 +4,7 @@
 
 **How it showed.** The world of eight held for good, which broke P30 and P63.
 
-**Cause.** The trial went beyond [the guarantees](../docs/guarantees.md#when-the-world-holds). Four seats had been restored from backups during one outage, so the world needed all eight until those were past their fences. A game that had finished then stopped without leaving, and never returned. The status named that seat.
+**Cause.** The trial went beyond [the guarantees](../docs/guarantees.md#when-the-world-halts). Four seats had been restored from backups during one outage, so the world needed all eight until those were past their fences. A game that had finished then stopped without leaving, and never returned. The status named that seat.
 
 **Fix.** A game still vanishes for good, but only once all faults are over and the world has sealed 100 more rounds. The first cure had it leave politely, which an independent model that checked the tests found laxer.
 

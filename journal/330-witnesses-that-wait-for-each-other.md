@@ -7,7 +7,7 @@
 **The fix.** The lasting contacts now get in on [the word of their last council](327-the-last-council-as-a-root.md).
 
 **The newcomers.** We first held that no fix is possible, since the one contact that names a checkpoint may be a liar. But three servers that are each given the other two are plain use, and the advice, to name only the founder, took the same risk by hand.
-A newcomer now tells its callers whom it waits for. If that leads only to a peer's own contacts, the peer [needs all the others, and not those newcomers](../docs/trust.md#newcomers-that-name-each-other).
+A newcomer now tells its callers whom it waits for. If that leads only to a peer's own contacts, the peer [needs all the others, and not those newcomers](1260-trustees-and-handovers.md#newcomers-that-name-each-other).
 
 **Safety.** The new way is taken only if every contact but those newcomers agrees, so one honest contact blocks a false history, even by its silence. So does an honest contact of any of those newcomers.
 A liar gains less by calling itself a newcomer than by saying yes. So a group is misled only if every peer outside it that any of its honest members names is a liar. Such a group could never have learnt the true history.

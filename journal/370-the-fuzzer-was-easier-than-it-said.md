@@ -10,7 +10,7 @@ Two had late deliveries, both with rounds of 20 ms, whose deadline is 0.8 s. The
 
 | Group | Seeds | What happens |
 |---|---|---|
-| Seats restart or leave, and too few that remember are left | 891942, 5600082, 700169, 700241 | The world holds, as [the terms](../docs/guarantees.md#when-the-world-holds) allow, or waits 15 rounds to be sure that it must use old votes. Stamped calls wait for it. The checker's health knows nothing of this |
+| Seats restart or leave, and too few that remember are left | 891942, 5600082, 700169, 700241 | The world holds, as [the terms](../docs/guarantees.md#when-the-world-halts) allow, or waits 15 rounds to be sure that it must use old votes. Stamped calls wait for it. The checker's health knows nothing of this |
 | Other traffic fills a publisher's line | | As in [392](392-calls-that-hang.md) |
 | Rounds of 20 ms on slow lines | 5720039 | Queues alone take much of the deadline. There two peers on 1.6 Mbit/s got all their traffic 157 ms late, lost much of it, and replayed slowly |
 | Round trips of up to 560 ms, with 4 to 5% loss | 5600185, 5860132 | Not traced further |
@@ -22,6 +22,6 @@ The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds
 Seed 2000101, with no lasting contacts, was once called stuck: two of a newcomer's three contacts were liars that had forked themselves and stopped. The fuzzer took those to be running.
 They now count as off, since the newcomer hears just the same from them. It must still join once it is given the third alone.
 
-It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/simulator.md#the-fuzzer) now says so.
+It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/lab.md#the-fuzzer) now says so.
 
 **Cost.** Five times as many calls in the calm, and a second pass of the checker.

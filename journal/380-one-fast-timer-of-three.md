@@ -7,6 +7,6 @@ The fast one counted its own pace twice, tied with the other two, and was never 
 
 **Fix.** The peer's own clock and pace make each count odd. In a small world, followers have no say in the clock.
 
-**Limit.** Of two voters nobody can tell which timer is right: each sees just what it would see if the other were wrong. [The manual](../docs/game-layer.md#world-time) says so.
+**Limit.** Of two voters nobody can tell which timer is right: each sees just what it would see if the other were wrong. [The manual](../docs/rules.md#world-time) says so.
 
 **Test.** `one_fast_timer_of_three_does_not_speed_up_world_time`, in the lab's `deadline.rs`: 688 rounds in 48 s before, where 528 are allowed. No cost was seen.

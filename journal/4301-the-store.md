@@ -32,7 +32,7 @@ Those do not follow the size, and the machine's load is the likely cause, but no
 
 ## On a quiet machine
 
-[The benchmarks](../docs/benchmarks.md#games) have later runs on a quiet machine. Rust still misses 10 µs, with a median of 10.7. The load did explain most long frames: 6 of 72 runs had one over 16 ms, all while drawing `predicted`, and no patch had one over 11 ms.
+[The benchmarks](6601-benchmarks-of-many-commits.md#games) have later runs on a quiet machine. Rust still misses 10 µs, with a median of 10.7. The load did explain most long frames: 6 of 72 runs had one over 16 ms, all while drawing `predicted`, and no patch had one over 11 ms.
 A real swarm with a module was slow in two runs of three, which is not traced. The simulator, with events as large and no game, had a p99 of 622 to 673 ms on the same seeds.
 
 We ran those seeds again at `be19df22`, beside real peers with events as large and no game. Those had a p99 of 619, 625 and 623 ms, so the size is not the cause. With the game it was 628, 3,379 and 2,211, with 134 hung calls in the second, so it goes by the seed.

@@ -28,3 +28,25 @@ But a move of about 8 million steps waited 8.3 s for its credit, since that one 
 - A client sees one topic, so each topic has its own pools. An equal share among 1,024 would be six moves a second, so the shares stop at a 16th, and the bound grows with the topics past 16.
 
 **Tests.** `crates/game/src/tests/allowances.rs`, with `known_issue_cheaters_with_many_keys_hold_back_a_heavy_move`.
+
+## Allowances in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Allowances
+
+Steps are rationed in world time, alike at every peer. A move in JavaScript takes about 100,000, and one in Rust about 50,000.
+
+| Pool | Steps a second | Pays for |
+|---|---|---|
+| Common | 500 million | Any rule. Once it is down to a second's worth, it offers each rule a 256th of what it holds |
+| Reserve | 150 million | What the common pool does not offer, up to the account's *credit*. That grows by a million a second from when its key is first seen, to 1,000 million |
+| The world's | 50 million | The same for timers that go back to `start` or a migration. Any other timer is charged to the player whose move began it |
+
+A rule that runs out of a reduced offer is **put off, and not refused.** A session sends its move again, more slowly, and a timer waits for a whole offer, in turn with other players' and ahead of its own player's later ones. A move that was published with no session is refused instead, and `POST /v1/moves` then makes it again for about 20 s. A key whose move was cut short rests for 2 to 8 s, or less if it was offered little.
+
+- In a game with no topics, however many keys cheaters have, moves and timers take at most 700 million steps a second, after a burst of 4,500 million. That is about a fifth of a core for usual rules, and a whole one for rules that mostly copy memory.
+- Nobody can spend another account's credit. It can be used in full while under 150 accounts keep overspending.
+- While no round of 100 ms has over 200 rules, a rule of up to 140,000 steps is never put off. Heavier rules can be slowed to their account's credit by one cheater, and held back for as long as cheaters with hundreds of keys go on, so use certificates among strangers.
+- The `joined` and `left` of members, and signature checks, are never put off. Only the world's rates of joins and of events bound those.
+- Each topic has its own pools. Up to 16 topics share the rates equally, and with more each has a 16th. Each has its own burst.

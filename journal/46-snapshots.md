@@ -1,6 +1,6 @@
 # Snapshots
 
-A newcomer's game needs a state and every event after it. [The guide](../docs/snapshots.md) says how
+A newcomer's game needs a state and every event after it. [The guide](../docs/events.md#snapshots) says how
 that works; this is why.
 
 **The chain cannot vouch.** Only a game can compute its state. Publishing snapshot hashes as events

@@ -37,3 +37,37 @@ nothing to measure fails, and a test asserts that the shipped scenarios hold mos
   second, and the run had no publisher with a tenth of the load. Now the others move up.
 - Dead neighbours are dead *pairs*. Dead peers would be evicted within seconds, and `stale-views`
   would then test nothing.
+
+## Health and histories in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Who is healthy
+
+Health follows from the injected faults alone. Nothing that a peer says of itself counts, so a peer
+that holds, stalls or dies for no injected reason is healthy, and is missing its events.
+
+1. A peer is *able* while it runs and is not paused or isolated, and has none of these: a full disk,
+   syncs slower than a round, a squeezed downlink, over 10% of injected loss, over two rounds of
+   injected delay, or over 38% of its links dead. The network's everyday loss, a slow or squeezed
+   uplink and a wrong wall clock excuse nothing.
+2. Cuts, one-way ones too, divide the able peers into sides. A side *carries on* if its honest peers are
+   62% of the members: that is 35% lost at once, on top of recent churn. A graceful leaver stops being
+   a member at once, and any other absentee after the world has carried on for 20 s without it.
+   Where only a sample votes for everyone, the simulator counts 62% of the seats of the sitting and of the
+   next council instead. With `must_carry_on`, the largest side carries on however small it is.
+3. An honest peer is *healthy* while it is on a side that carries on and its game is reading, except
+   for **10 s** after it was last not (a newcomer, a restart, a healed cut), and for **5 s** after its
+   logical clock or its timer's speed was changed. A peer on a narrow downlink has longer than 10 s if it
+   needs that: twice the time in which its spare downlink carries the payload that it missed at the steady rate.
+
+### Histories
+
+`--history FILE` keeps what every client sent and got back. `check` takes one file, or one for each
+machine of a swarm. If a machine's file is missing, its planned calls count as made and unanswered.
+
+Payloads are not stored: each one starts with its call's number and goes on with noise drawn from
+that number, so any change shows. Each distinct event is stored once, in key order, and a stream is
+runs of that table with the arrival time of each batch. The checker visits every owed pair and
+stores none. Receipts are kept as 16-bit fingerprints, so a single wrong one has a chance of 1 in
+65,536 of passing; everything else is exact.

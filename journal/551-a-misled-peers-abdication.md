@@ -6,7 +6,7 @@
 It signed its [abdication](510-an-old-council-goes-on-beside-its-friends.md). Later it was a live guest of the true world, with a new log and the same key. One member showed it that word, and it stopped as `diverged`, also after a restart.
 
 **Cause.** A peer signs for any name in its ledger, and a checkpoint that it took on trust can hold any. The liar needs only the peer's ID. And a peer heeded its word even if it has no seat in that council.
-The word works for as long as the council sits, which in a world with one named voter is for good. A misled peer should [at worst count as a forgetful seat](../docs/trust.md).
+The word works for as long as the council sits, which in a world with one named voter is for good. A misled peer should [at worst count as a forgetful seat](../docs/security.md#what-a-newcomer-trusts).
 
 **Fix.** A peer heeds such a word only if it has a seat in that council, or in the one just before or after it. That costs nothing, since only seats sign one.
 

@@ -61,3 +61,64 @@ the failures broke a promise of order or delivery. They are still open:
   rightly refuses to seal others in their place, and has no juror to fetch them from. It holds for ever.
   [It now fetches from its followers](20-joining.md), if they still have those rounds.
 - **2821.** A flooder's own backlog had not drained after 60 s of calm, so its next call still waited.
+
+## The fuzzer in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### The fuzzer
+
+```
+murmuration-lab fuzz --seeds 10000          prints one line to reproduce each failure
+murmuration-lab fuzz --every-family         seeds of every kind in turn
+murmuration-lab fuzz --old-disks            ambushes with many old and empty disks
+murmuration-lab fuzz --large-councils       ambushes of seats that seal on one vote
+murmuration-lab fuzz --seed 586 --trace     one seed, with its scenario
+murmuration-lab fuzz --scenario FILE        one file, with each seed choosing whom its faults strike
+scripts/plant-bugs                          shows that it catches bugs planted in the core
+```
+
+A seed gives a scenario: 1 to 300 peers, up to 40 s, a network, a load, churn and up to six faults,
+which may repeat and overlap. Seeds from 1,000,000 on are *ambushes*: 3 to 7 busy peers, with slow
+disks, leaves, cuts and power losses all within about a second. Seeds from 2,000,000 on are either kind, at
+3 to 250 peers, with an adversary: a hostile network, as many cheaters as the world bears, or both. Most of those
+worlds have a council of only a few seats, drawn afresh every 96 rounds, and the first handover falls among an ambush's faults.
+Seeds from 4,000,000 on have recoveries.
+Seeds from 5,000,000 on are set in *homes*: up to four classes of line, with queues from 10 ms to 1 s, shared uplinks, clumps of
+up to 500, stale contacts, and NAT in worlds that keep a relay. Then comes a calm of up to 60 s. A seed fails if the checker finds any
+violation, or unless every running peer comes to be live, to have five calls accepted in a row, and to be level
+with the rest. The command also fails a seed in which a healthy peer waited over 40 rounds for an event or an answer. The sweeps in the tests do not yet, as about one seed in a hundred does that.
+
+Outside homes its newcomers have three live contacts, and `--stale-contacts N` gives them old tickets instead. Its worlds list no lasting contacts, like a new world. `--lasting-contacts N` lists some, which are chosen with hindsight from the peers that will keep their disks. The tests run most seeds both ways, as they do the files of `tests/known` and `scenarios/regressions`.
+A newcomer's ticket is from the world's first moment, and nobody retains its checkpoint. No host lists itself, as with `murmuration host`. Nor does a newcomer keep the contacts of its first start, as it does [in the library](733-a-restart-before-the-join.md). A crash leaves a peer's watermark, and a power loss or another disk does not.
+
+Random faults often go beyond the terms of the promises.
+Five cases are excused, and the summary counts each:
+
+- **No quorum is running,** by the terms of progress. Every peer may run, if too few have their disks. The world must stay safe, but may hold.
+- **A peer is stranded.** Neither its contacts, the lasting contacts nor its roster give it the address of one live peer, and the calm ends before it is found. The rest must recover.
+- **Too many liars**, **too many rolled-back disks** in a council that does not wait for every seat, or **a whole quorum that forgot or lies,** with an old disk among it. Empty disks alone excuse nothing. A council may then seal two sets in one round,
+  so what follows from two histories is excused. A wrong order, a forgery, a delivery after a refusal, a repeat after a restart, a hole
+  in positions and a panic never are, nor is anything that was already wrong when the bound was passed. An excuse for disks lapses once every honest peer has
+  moved on with one history. Such disks also excuse one kind of stall: a sealed set that nobody has any more.
+
+A newcomer [waits for ever](540-a-newcomer-with-stale-contacts.md) if it has no ticket and half of its contacts do not run, have not joined, or are liars that have stopped, in a world with no lasting contacts. The rest must still recover.
+The seed is then run again, and the newcomer is restarted with only the contacts that run as soon as its status says so. All must recover within the one calm, or the seed is stuck. Only a stranded peer is passed over, and that is reported.
+If the world needs the newcomer, or the newcomer has a ledger already, the seed is stuck at once.
+The command fails such a seed and counts it apart. The sweeps in the tests count it as not recovered, and leave it to a test that is expected to fail.
+
+A seed that takes over 30 s is named. After `--give-up-s` it counts as a failure, and the batch goes on without it.
+
+The tests run a few hundred seeds. A seed's run changes with the core, so keep a bug that one finds as a file in
+[`scenarios/regressions`](../scenarios/regressions) that fails on many seeds, and add a line to `scripts/plant-bugs` that switches its fix off. Bugs that are still open are
+listed by name in [`tests/known`](../crates/lab/tests/known/mod.rs), where each must go on failing in its own way until it is fixed.
+
+### Recoveries
+
+These worlds have 2 to 70 honest peers, and up to five bouts of cuts and outages. A rash owner sits at some machines (the fault `recover`) and
+recovers each whenever it holds or has been overruled, even on both sides of a cut. A player whose history was given up repairs the peer a few seconds later.
+In the calm every peer is started, a newcomer that has found nobody is given one more contact, and the owner recovers the latest history if it holds.
+
+Nothing is excused. All peers must come to be live and level in one history. The judge learns the branches from what the owner signed, and not from the peers.
+Every live peer that had a given-up event or receipt must have been sent back past it. Those are then taken out of the record, and the usual checker demands one world of the rest.
+The simulated games use the core alone: bookmarks and the repair of real files are tested with real peers.

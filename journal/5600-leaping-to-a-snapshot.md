@@ -28,7 +28,7 @@ A move costs the engine 30 to 65 µs, so 2 MiB of log is about a second. The pri
 
 ## Measurements
 
-[The benchmarks](../docs/benchmarks.md#joining) have the runs: a newcomer took 5.3 to 5.5 s at one million events, and 5.3 to 6.3 s at ten million. A returning player took 4.3 to 5.3 s. A hundred million events were not tried.
+[The benchmarks](6601-benchmarks-of-many-commits.md#joining) have the runs: a newcomer took 5.3 to 5.5 s at one million events, and 5.3 to 6.3 s at ten million. A returning player took 4.3 to 5.3 s. A hundred million events were not tried.
 Before, in one run each, a newcomer took 8.3 s at one million and 14.6 s at four, and a returning player 10.2 and 26.6 s. Most of that history is empty events, which flatters a replay.
 With the host's first ticket and 67 MiB of log, a plain daemon was live after 5 s and 4.8 MiB, where it had fetched over 60.
 
@@ -40,3 +40,35 @@ A peer whose join makes a new entry on the roster can have no parcel in flight f
 
 **What still grows.** A slow world has a checkpoint only every 4,096 rounds, and a member checks a proof for each round that has an event, at about 1.7 ms. So the replay after a leap can take 7 s there, whatever the world's age. Clients check two proofs for many rounds, and members could too.
 A ticket's handovers grow with its age in a world with churn: a week's take 8 s at 10,000 members.
+
+## Leaps and downloads in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Starting at a snapshot
+
+A newcomer *leaps* to the last checkpoint before the newest sealed snapshot, however old its ticket is, if that spares it 10,000 events or 1,024 rounds. So does a member with a session that has fallen that far behind.
+The checkpoint is at least 64 rounds old, and signatures must prove it. Any other member replays all that anyone retains. One that has to skip is pointed to the same checkpoint, or else to one that is 64 rounds old.
+
+A session with no cursor loads the snapshot after a leap, or if it is 50,000 positions behind that, and gives no news of what it has skipped. `murmuration status` and the daemon's log show how much of the snapshot has come.
+
+### History that was skipped
+
+A peer fetches the rounds that it has skipped afterwards, oldest first, with what its servers' lines have to spare. A reader that comes to them waits, and gets a `lost` gap only for what no peer within reach retains.
+That gap is final, so the peer first waits five minutes for the one that last had those rounds, if it is silent. After a leap, and at an archive, it also waits for its links and its lasting contacts.
+The status has those positions as `unfetched`. In Rust, a reader that would rather have the gap at once calls `prefer_snapshots()`.
+What precedes the peer's very first checkpoint, such as its ticket's, is a `lost` gap to its own readers. At an *archive*, which is a peer with `--archive` or more than the default retention, they get that too.
+
+So that history stays in the world, these peers fetch it even if no reader asks: archives, lasting contacts, all members of a world of under 64, and in a larger world 32 members or one in 16, whichever is more.
+It takes what the later rounds leave of the retention, and at least a quarter. So a full log can double until the earlier rounds have left it.
+
+### Fetching
+
+The bytes come in pieces of 64 KiB from any of a member's links that have them, and from four other members. A client uses both its gateways. Each piece is checked
+against the sealed hash, and a server that fails is dropped. A server uses at most half of its uplink, and live traffic and history go first.
+
+**A peer or a client with an older snapshot fetches only what differs.** It asks for the hashes of each piece's chunks, of about 500 bytes each, and then for the chunks that it lacks. A piece that does not then have its hash is fetched whole.
+That costs up to 5% of the size, and about a kilobyte for each change. It works on any snapshot that is not compressed as a whole, from 256 KiB and ledger version 3 on, but not on a topic's section.
+
+A download that loses all its servers answers with none, and the next call resumes it. Servers keep a snapshot for 30 s after its last piece was read, even if it is replaced. If they drop it all the same, the next download builds on its pieces.
+The log keeps the events after it until a minute after its last piece has come.

@@ -59,14 +59,14 @@ Each is `sim scenarios/NAME.toml`, with 10,000 peers for 60 s unless it says oth
 
 In `stale-views-20` one healthy peer was evicted. `bloat`, both `stale-views` and the run of 50,000 have all failed on earlier code, with 6,039, 18,740 and 84,469 misses and five
 newcomers that never joined, and `stale-views-20` also
-gave some newcomers no live contact at all, which [no longer happens](../docs/scenarios.md). `bloat` at 300 peers has failed its test of the p99 after
+gave some newcomers no live contact at all, which [no longer happens](../docs/lab.md). `bloat` at 300 peers has failed its test of the p99 after
 the burst on two of seven runs. [Cheaters](../docs/security.md) have their own figures.
 
 ## On several real machines
 
 1,000 real processes ran on 40 virtual machines of 8 cores, with an MTU of 1,500 and tunnels between them
 that share those cores. The reference network's delay, loss, uplinks and churn came on top. The machines'
-hosts had other guests, and processors differ between them. [swarm.md](../docs/swarm.md) has the procedure, and
+hosts had other guests, and processors differ between them. [swarm.md](../docs/lab.md#real-peers) has the procedure, and
 [bench/results](../bench/results/thousand.jsonl) has every run at this size, with each machine's load.
 
 ```sh
@@ -340,7 +340,7 @@ into one message would lower its upload; we did not try that.
 murmuration-lab swarm scenarios/NAME.toml --peers 100 --rate 200    # lan: no options
 ```
 
-All but `lan` have the reference network's delay, loss, uplinks and churn ([swarm.md](../docs/swarm.md)). One run each, with
+All but `lan` have the reference network's delay, loss, uplinks and churn ([swarm.md](../docs/lab.md#real-peers)). One run each, with
 seed 1. Earlier runs on earlier code, some of which failed, are in [the journal](61-real-runs.md).
 
 | Scenario | Commit | Violations, misses, worlds | Accepted at healthy peers | p50, p99, max (ms) | Longest stall (ms) | A peer's share of a core |

@@ -1,6 +1,6 @@
 # 708. What the transport does not defend
 
-[network.md](../docs/network.md#what-is-not-defended) admitted these.
+[network.md](../docs/security.md#what-is-not-defended) admitted these.
 
 | Fault | Now | What is left |
 |---|---|---|

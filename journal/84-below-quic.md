@@ -95,3 +95,110 @@ since nothing of ours is on the path.
 One start in a busy run failed with "another peer is using" its folder. The harness had begun to write each
 peer's key itself, under the folder's lock, while another of its threads forked the next peer. The child
 held the inherited lock until it ran its program. Keys are now written without the lock.
+
+## The harness in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### The network
+
+With **`--network scenario`**, the default, the peers run in a private network namespace, each at an
+address of its own. Every packet between two of them passes through a TUN device to a router in the
+harness, which applies the simulator's link model: delay, jitter, loss, duplicates, caps, queues,
+partitions and dead links. That is below the sockets, so handshakes suffer too, and
+connections time out in a cut. Upload is the IP bytes that left each peer's uplink, counted by the router.
+The router works in ticks of up to 1 ms, so a packet may be that much early or late. As root it runs at a higher priority than the peers. Without that, a full machine starves it first, and packets wait in the device's queue.
+A dead peer is silent: no ICMP error gets through. The APIs are reachable only inside the namespace, as by
+`nsenter --net --target PID murmuration status --data DIR/data/peer-0`.
+
+With **`--network outside`** the peers listen on the machines' real addresses, and the scenario's
+network is not applied. That is for a network that is real, or shaped by other means. Upload is then
+each peer's own count of its socket's bytes, with all headers, read each second. The report's
+`interface_bytes` is the kernel's count to hold it against.
+
+### The peers
+
+Without `--program`, a peer is the same library and daemon with its disk and timer wrapped. The
+wrappers live in the lab, so the players' program has no fault hooks.
+
+| Fault | The shipped program (`--program`) | The lab's own peer |
+|---|---|---|
+| Leave, crash, pause | SIGTERM, SIGKILL, SIGSTOP | The same |
+| Empty disk | All but the key is deleted | The same |
+| New address | Another UDP port | The same |
+| A game that stops reading | The harness stops reading the stream's socket | The same |
+| Rolled-back disk | The folder is copied while the peer runs, and restored later | The log is cut back to an earlier sync |
+| Power loss, torn write | Only a crash, unless the machine's power is cut from outside | SIGKILL, then the log is cut back to its last finished sync |
+| Slow or full disk | Refused | Syncs wait, or writes fail |
+| Fast or slow timer, logical clock jump | Refused | The timer is scaled, or the clock is moved |
+| Everyday timer drift and `sync_ms` | Left out | Applied |
+
+A fault that cannot be injected is refused, since the checker would excuse peers that nothing had
+struck. The report's notes say what was left out. With either kind of peer:
+
+- **Wrong wall clocks** are left out.
+- **Cheaters** are refused: only `sim` has them.
+- **Calls overlap on separate connections,** so a publisher's first-in-first-out order is not judged.
+
+The report's `machines` holds each machine's processor time, memory and kernel byte counters. Look
+at `peer_waiting_share`, `stolen_cores`, `mean_router_lag_ms`, `overflowed_datagrams`, `round_trip_ms`,
+`mean_sync_ms` and `latest_call_ms` first: an overloaded machine measures itself.
+
+### Clients
+
+With [a scenario](../scenarios/real/clients.toml) whose `[clients]` has `per_member = 0`, every peer is a gateway, and the harness runs `--clients N` clients with the shipped library.
+They are spread evenly over the machines, join by link during the first half of the load, and choose their own gateways. The checker compares each one's stream with the world's.
+
+```sh
+murmuration-lab swarm scenarios/real/clients.toml --peers 20 --clients 400 --rate 200 --program target/release/murmuration
+```
+
+A machine's clients share one address and one region, and their line has no cap. What they are sent takes the gateways' uplinks. A gateway takes 64 connections from one address, so with over 20 clients for each peer on a single machine, use `--network outside`.
+A client leaves out its calls until it has joined, so only the second half has the full load. Its bytes are not counted, and a run with clients cannot be resumed.
+
+### Games
+
+With `--game`, every peer runs that module, and each call is the move `["put", BASE64]`, which is about half as large again as its payload. The load begins once every game is ready, and the harness compares the peers' hashes of the state each second.
+A peer fails the run if its hash differs, or if its game is still behind it at the end. The rules must set no timers.
+
+```sh
+murmuration game build bench/swarm-game.js --out land.wasm  # or crates/game/tests/games --example swarm
+murmuration-lab swarm scenarios/skyreach.toml --peers 50 --seconds 30 --game land.wasm
+```
+
+### Faults from outside
+
+A machine may be paused, partitioned, powered off or lost during a run.
+
+- After a power cut, run the very same command again. The harness replays its journal, starts the
+  peers that should be running by then on the disks that they have, resumes each stream where it
+  stopped, and carries on. Replay takes about a second for every two million deliveries. Calls that fell due meanwhile count as made and unanswered.
+- The journal in `--dir` is synced every 20 ms. If you can, keep it off the disk that you cut, since the
+  last answers before a cut are the ones most likely to show a missing sync.
+- The history is rewritten every 10 s, and `check` counts what a healthy peer's history lacks as missed. So
+  to lose a machine for good, cut its power, and run the command again only once the run is over. That
+  completes its history from the journal.
+
+Then tell `check` what you did, in Unix seconds on the first machine's clock. Without this, every
+peer counts as healthy, and the outage shows up as misses. It never excuses a violation, and
+excuses a stopped world only with `--may-stop-s`.
+
+```sh
+murmuration-lab check *.history \
+  --outage down:3:1800000060..1800000068 \
+  --outage pause:5:1800000100..1800000110 \
+  --outage cut:0-9:1800000140..1800000155 \
+  --outage down:7:1800000200..
+```
+
+`down` lasts until the harness was started again, or to the end. `cut` parts the listed machines
+from the rest, one way or both. Peers get the same 10 s to recover as after any other fault.
+
+### Rehearsing on one machine
+
+Give loopback addresses as the hosts, such as `--hosts 127.0.0.11,127.0.0.12`, and each "machine" its
+own folders. `kill -9` of a harness takes its peers with it, like a power cut that spares the cache.
+
+`scripts/rehearse /tmp/run --peers 100 --rate 200` goes further, as root: eight network namespaces on
+a bridge, one of them killed, one paused, three real partitions, all killed at once, and one lost.
+It takes `--program` and `--network outside` too.

@@ -81,3 +81,26 @@ Each was switched off alone. "Flooders" is a tenth of 150 peers, on two seeds.
 | Neighbours' warnings; usage earned in a throttle | 393 and 270 hung calls against 130, on the seed with a throttle | Kept |
 | The allowance halves in a second flood | No change. But a thousand flooders fill ten worlds with the whole of it, and we ran none so large | Kept |
 | Light publishers do not give way to heavy ones | No clear change with flooders; journal 18 measured a gain | Kept |
+
+## Refusals in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### When a peer is busy
+
+A peer refuses a call as `busy` rather than let a queue grow. Its status gives the reason when it takes less than usual.
+
+| When | What the peer does |
+|---|---|
+| A call has found no room for 20 rounds, and a second at least | Refuses it, with all that wait behind it |
+| It has just refused calls in a flood, does without hubs, or is in a crowded world on narrow lines | Waits as little as half of that |
+| The world is nearly full, or has a backlog | Refuses at once what is over its fair share, and takes more again by degrees |
+| A busy world of over 48 members has just stopped holding | Refuses new calls for 15 rounds, so that those it had taken go first, and then takes more by degrees |
+| Its paths are too long for the world's rounds | Waits 30 rounds, and 3 s at least |
+| It is short of processor time | Refuses a backlog after 1 s. If it alone is falling behind, it refuses every call at once, as `catching_up` |
+| A world of up to 64 seats has slow lines | Admits only what the votes leave room for |
+| The world is flooded | Refuses what is much more than it used to publish, until 4 s after the flood's last sign |
+| It has been suspended for flooding, which takes a modified peer or a second user of its key | Refuses everything for five minutes |
+
+An event that misses its round is sent again in a later one, but not once its call is older than those waits. The call then ends when the round of its last try is sealed.
+If the peer has held meanwhile, the call gets one fresh start.

@@ -70,7 +70,7 @@ Blank votes after a checkpoint cost progress too. In `scenarios/known/skipped-se
 20 rounds. Of 60 seeds, two held for good with every seat running, and one after later changes. In that one, seed 6, three of eight seats had lost their logs and two more had skipped, which
 left three disks where four are needed. With the rule taken out of `Fence::on_skip`, it recovers. In all three, two seats had also been rolled back, where the world bears one.
 
-The rule stays, and [the guarantees](../docs/guarantees.md#when-the-world-holds) state the limit. Neither way out was built:
+The rule stays, and [the guarantees](../docs/guarantees.md#when-the-world-halts) state the limit. Neither way out was built:
 
 | Option | Why not |
 |---|---|

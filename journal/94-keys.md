@@ -53,3 +53,33 @@ and their owners replay.
 - If the log is old or empty *and* nobody retains those ten minutes, every key that the peer does not know is
   answered "unknown" until the forgotten ones expire. Events without a key still go.
 - Keys belong to an identity. A folder that is lost whole is a new publisher, and its retry is a new event.
+
+## Retries in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Retrying safely
+
+Give a call an *idempotency key*, and save that with the last position that you had applied. If the call ends as unknown, publish it again with the same key.
+That makes no second event. A peer remembers a key for ten minutes of world time, and a later retry may end as unknown for good.
+After a restart of the program or its peer, give the retry the saved position, since nothing else tells it from a new call: as `after` over HTTP and in Python and Node.js, or to `recall_key` in Rust, C and C#.
+The C#, Python and Node.js packages make up a numbered key for every event that has none.
+Over HTTP the key is the header `Idempotency-Key`, in UTF-8 with no space at either end.
+
+To ask what became of a key without publishing, call `look_up(key, position)`:
+
+| Answer | Means |
+|---|---|
+| `delivered` | The event is in the stream at this position, even if that lies in a `lost` gap |
+| `pending` | It is on its way, or the peer has just restarted and cannot tell yet. Ask again |
+| `never` | The key has no event, and will have none unless you publish it again |
+| `unknown` | The event could be in rounds that the peer has dropped and could not fetch, or that a recovery gave up, or the peer has diverged |
+
+- **Keys belong to the peer's identity.** Retries and look-ups hold after a restart, a restored backup or a lost log. With a new `identity` file it is a new publisher.
+- **A peer has room for 131,072 keys** of the last ten minutes, which is 218 a second. While that is full, it refuses new keys as `busy`, and says so. For more, use numbered keys, of which 16,384 more runs can begin then.
+- **A peer that has just restarted cannot tell a new key from a retry,** and answers unknown where it would have refused. To get the refusal, make a key's first call with
+  `publish_with_new_key`, or the header `Idempotency-Key-Is-New`. The packages do that for the keys that they make up.
+- **A peer that has lost its log** replays up to ten minutes of rounds to find its keys, and meanwhile answers keyed calls as unknown. That took 23 s in a simulation at 2,000 events a second and 100 Mbit/s.
+  If nobody retains those rounds, that lasts until the keys have expired. A key that was answered so stays unknown until it has not been tried for ten minutes, or the peer restarts. If `look_up` says `never`, publish it as new.
+- **A peer that a recovery left out, or that was restarted for it or since,** refuses no retry for the ten minutes after that recovery, since the owner could go back to a history that has the event. It accepts the call or answers unknown, and a look-up says `unknown` in place of `never`, which lasts if its `after` is from before the recovery. A key that is marked as new is still refused.
+- After `never` or a refusal, a call with the same key that was already arriving, or that is signed with an earlier nonce, ends as unknown. So may the first retry on a WebSocket whose connection carried a byte outside ASCII before it opened.

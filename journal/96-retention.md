@@ -41,3 +41,34 @@ retention, and only when no snapshot covers its oldest events.
 - With an event at least every seven minutes and no snapshot, no stretch is quiet, and the log outgrows its retention
   by up to 430 MB a day. We chose that over losing events.
 - A newcomer checks a proof for every 16 empty rounds that are retained: by calculation a minute of processor time for each idle day.
+
+## Retention in full
+
+The manual had these details at `41acd9d8`, and now gives only what a user needs of them.
+
+### Storage
+
+A peer keeps four snapshots in `DIR/snapshots/`: the newest, the last one that was compared with the world's, the last that agreed with it, the one that may be sealed next, and then those that were served most recently.
+It deletes one only after its successor is confirmed, so leave room for five. Up to four more take room while they are being served, or were fetched for a spectator or a gateway.
+
+It uses a stored file only if its log lists that hash, or the world has sealed it. So a snapshot of a history that a recovery gave up goes out of use with its log, whatever is deleted, restored or copied in.
+Until the repair, the peer gives the newest that stands, and takes no other. If all four were given up, it answers `given_up`.
+
+### How large the log gets
+
+The *retention* is the log's usual size: `--retention-mib`, 1,024 by default. The log is dropped in *stretches*, each of which runs from one checkpoint to the next. A stretch holds 64 rounds of traffic, and
+1 MiB or 512 bytes a member, or else seven minutes of a quiet world. **Leave room on the disk for twice the retention, and the two largest stretches besides.** A game that takes no snapshots can need more, as below.
+
+| The log is | It drops |
+|---|---|
+| Over its retention | The oldest stretch, once the rest fills seven eighths of the retention. It keeps what follows the newest snapshot, and first drops the stretches with no events, which other peers step over without a gap |
+| Over twice its retention | The oldest stretch, whether or not a snapshot covers it. [A burst](960-a-burst-that-outgrows-the-retention.md) goes in parts, once the checkpoint after it is 64 rounds old and the game has taken a snapshot since |
+
+A session takes a snapshot at every 500th position once the log has grown by the state's size, or by 2 MiB if that is less, or by a sixteenth of a state of over 32 MiB. So it writes up to 16 times as much as its log.
+It also takes one at each patch, and in a slow world at the first event after a minute for each MiB of that amount.
+
+A folder that a session has used has the file `has-game`. Its log keeps all that follows the newest snapshot, its own or the world's, however large that gets. Delete the file if the world no longer has a game that takes snapshots.
+
+Empty rounds take about 30 MB a day, and never push out an event that no snapshot covers. A round is empty only if nothing at all was published in it, not even a join, a leave or a void parcel.
+An empty stretch is kept if the council changed in it, if anything was published in the 97 rounds after it, or if the folder was restored, moved, trusted or repaired in it.
+So a log can grow until the disk is full where events or voters trickle in more often than every seven minutes and the game takes no snapshot. Snapshot a slow game often.

@@ -877,3 +877,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
+- [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
+- [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits

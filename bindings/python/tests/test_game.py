@@ -91,7 +91,7 @@ def test_a_game_whose_state_differs_is_told_in_its_stream(peers: list[Daemon]) -
 
 
 def test_the_guides_auction_runs(tmp_path: Path) -> None:
-    guide = (Path(__file__).parents[3] / "docs/game-layer.md").read_text()
+    guide = (Path(__file__).parents[3] / "docs/events.md").read_text()
     example = [sys.executable, "-Werror", "-c", guide.split("```python")[1].split("```")[0]]
     output = subprocess.check_output(example, cwd=tmp_path, text=True, timeout=120)
     assert output.startswith("[70] were bid, and the die shows ")

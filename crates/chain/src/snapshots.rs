@@ -6,7 +6,7 @@
 //! most seats report it. At least one honest game has then computed it, and two where liars are borne.
 //!
 //! The ledger keeps one report for each sitting seat. A liar can thus replace only its own report, and
-//! the reports of different councils never add up. `docs/snapshots.md` has the whole argument.
+//! the reports of different councils never add up. Journal 103 has the whole argument.
 //!
 //! Games need time, however many rounds pass in it. So the rounds here are [periods](crate::tempo).
 

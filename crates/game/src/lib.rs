@@ -1,4 +1,4 @@
-//! A multiplayer game from its rules alone. `docs/game-layer.md` is the reference.
+//! A multiplayer game from its rules alone. `docs/rules.md` is the guide.
 //!
 //! A world names a module of rules, and a session does the rest: it applies every player's moves in the world's
 //! order, runs timers, takes and fetches snapshots, and gets across gaps and recoveries. Its own player's moves

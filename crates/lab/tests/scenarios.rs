@@ -55,7 +55,7 @@ fn the_survivors_of_a_quarter_lost_are_not_excused() {
 
 #[test]
 fn the_documented_example_and_faults_are_valid() {
-    let guide = include_str!("../../../docs/scenarios.md");
+    let guide = include_str!("../../../docs/lab.md");
     let example = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
     Schedule::new(&Scenario::parse(example).unwrap());
     let rows = guide.lines().filter_map(|line| line.strip_prefix("| `do"));

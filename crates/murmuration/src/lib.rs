@@ -128,8 +128,8 @@ pub mod client {
 struct ClientsGuide;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/embedding.md")]
-struct EmbeddingGuide;
+#[doc = include_str!("../../../docs/events.md")]
+struct EventsGuide;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../README.md")]

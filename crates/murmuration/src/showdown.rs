@@ -1,4 +1,4 @@
-//! Commit and reveal, for dice and sealed bids. `docs/game-layer.md` has the limits.
+//! Commit and reveal, for dice and sealed bids. `docs/rules.md` has the limits.
 //!
 //! The protocol knows nothing of this. Commitments and keys are ordinary events, and the result is a pure
 //! function of one stretch of the stream. So a call keeps no state but the log, and can be repeated.

@@ -8,7 +8,7 @@
 //!
 //! None of this is in the ledger, which drops the reports of members without a seat. Those are outside
 //! the bound on liars, so they have no say beside a seat's game, and the silent among them count against.
-//! `docs/snapshots.md` has the whole rule, and journal 1100 the alternatives.
+//! Journal 103 has the whole rule, and journal 1100 the alternatives.
 
 use std::collections::BTreeMap;
 

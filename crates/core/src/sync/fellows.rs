@@ -2,7 +2,7 @@
 //!
 //! Each would wait for the others' word. So each tells its callers whom it waits for in turn. If all of that leads only
 //! to a peer's own contacts, its *fellows* can learn nothing that it cannot, and the word of **all** its other contacts
-//! is enough. `docs/trust.md` has the argument.
+//! is enough. Journal 1260 has the argument.
 
 use std::collections::BTreeMap;
 

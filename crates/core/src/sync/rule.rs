@@ -5,7 +5,7 @@
 //! whom they have handed over, and any peer can show those. Signatures do not age, so they count only once the peers
 //! within reach have had time to object.
 //!
-//! This module has no clock and sends nothing. `docs/trust.md` has the argument.
+//! This module has no clock and sends nothing. Journal 1260 has the argument.
 
 use std::time::Duration;
 

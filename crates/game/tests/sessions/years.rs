@@ -1,6 +1,6 @@
 //! What a world goes through in years, while its players never stop. Each is a process, and most are killed.
 //!
-//! It prints each stage's longest stall for `docs/benchmarks.md`, and sets no limit on it, since the machine may be busy.
+//! It prints each stage's longest stall, and sets no limit on it, since the machine may be busy.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

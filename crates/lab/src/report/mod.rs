@@ -1,4 +1,52 @@
 //! What the checker found: as JSON, as a summary for the terminal, and as a page with plots.
+//!
+//! `docs/lab.md` defines the main keys. These are the rest:
+//!
+//! - `peers`, `rate`, `seconds`, `seed`, `runner`, `scope`: what was run, and what the figures cover.
+//! - `calls`, `accepted_calls`, `refused_calls`: calls at honest peers, not counting retries.
+//! - `accepted_per_s`: the accepted calls at healthy peers, for each second of the scope.
+//! - `slowly_refused_share`, `slowest_refusal_ms`: the share of the calls refused at healthy peers that waited over
+//!   a round for their first refusal; the longest such wait.
+//! - `latency_ms.live_p99`, `latency_ms.max_live`: the p99 and the slowest of the owed pairs whose call, on its
+//!   first try, was not refused because its peer was not live.
+//! - `recovery.live_ms`, `.publishing_ms`: from the start of the scope to the last call that found its peer not
+//!   live; to the last that was refused for any reason, or took over 20 rounds. Use them with `scope = { after =
+//!   "cut" }`. They judge the `.peers` that ran throughout, healthy or not.
+//! - `recovery.delivering_ms`, `.relapses`: the same, to when the last peer stopped lagging an event's first
+//!   delivery by over 10 rounds; how often a call found its peer not live after one that had found it live.
+//! - `upload.mean_kbit_s`, `.p99_kbit_s`, `.packets_s`: the upload as rates; the mean peer's packets a second.
+//! - `upload.given_kbit_s`, `.leaf_kbit_s`: the mean upload less a peer's own events; the same for the peers whose
+//!   uplinks are under 5 Mbit/s. Own events are taken off once, at the size of their payloads, so their headers and
+//!   further copies count as given.
+//! - `contention.rounds`, `.contested_rounds`, `.fast_rounds`, `.restamped_events`: rounds sealed from the start of
+//!   the load to the end of the run; those that took several attempts; those that one vote sealed; events that were
+//!   stamped again. `sim` only, and not a figure that a condition can name.
+//! - `stages.waits`, `.slowest_peers`, `.by_second`: rounds by what held them up the most: `nothing`, a `contest`,
+//!   the `draft`, the `prevotes`, the `precommits`, the `proof`, the `set`, the peer's `processor` or `disk`, or a
+//!   `replay`. A round is slow if it is synced one and a half rounds later than the peer's round trips explain. No
+//!   condition can name these.
+//! - `stages.states`, `.prevotes`: how often an open round entered each state, and where the sets that seats
+//!   prevoted came from.
+//! - `other_traffic.mbit_s`, `.carried_share`, `.worst_carried_share`: what one home's line carried of it; the
+//!   share of its packets that found room in the queue; the same in the worst home.
+//! - `other_traffic.queue_ms`, `.worst_queue_ms`: its mean wait in the queue; the same in the worst second of any
+//!   home. With `scope = { during = "call", wait_s = 2 }`, a limit on these says that the peer yields within 2 s.
+//! - `clients.count`, `.owed_pairs`, `.misses`: the modelled clients; pairs of an accepted event and such a client
+//!   of its topic; and those, the sample's too, that took over 40 rounds from acceptance.
+//! - `clients.p50_ms`, `.p99_ms`, `.max_ms`, `.p99_over_members_ms`: from a call to its proved delivery at those
+//!   clients, and how far the 99th percentile is over the members'.
+//! - `clients.sample_pairs`, `.sample_p50_ms`, `.sample_p99_ms`, `.sample_p99_over_members_ms`: the same for the
+//!   sample that runs the shipped code.
+//! - `clients.sample_kbit_s`, `.sample_join_ms`: the most that one of the sample was sent over the second half of
+//!   the load, with headers; and the longest from its link to its first proof.
+//! - `relays.mbit_s`, `.busiest_mbit_s`, `.share_of_bytes`, `.refused_share`: what all relays carried, and the
+//!   busiest; that over all the peers' upload, which includes it; and the share of what they were given that was
+//!   over budget.
+//! - `lost_gaps`: `lost` gaps at healthy peers, other than the one that opens a newcomer's stream.
+//! - `sort_skew_ms`: the furthest that an accepted event's call is from the median call of its 20 neighbours in the
+//!   order.
+//! - `clock_error_ms`: by how much the machines' clocks may differ. Deadlines and `causality` allow for it;
+//!   latencies are not corrected.
 
 mod html;
 mod stages;
@@ -17,7 +65,7 @@ pub use crate::figures::{Figures, Latency, NEVER, OtherTraffic, Recovery, Relays
 use crate::history::{History, Usage};
 use crate::scenario::Scope;
 
-/// The verdict on a run. `docs/scenarios.md` defines every key.
+/// The verdict on a run.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// The scenario's name.

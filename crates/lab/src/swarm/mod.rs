@@ -7,7 +7,7 @@
 //! shaped from outside.
 //!
 //! Each machine of a larger run does the same for its share of the peers; the `layout` and a
-//! common start time are all that they need to agree on. `docs/swarm.md` has the procedure.
+//! common start time are all that they need to agree on. `docs/lab.md` has the procedure.
 
 mod api;
 mod backup;

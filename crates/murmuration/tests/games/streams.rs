@@ -23,7 +23,7 @@ fn a_stream_that_resumes_has_the_same_time_as_one_that_ran_on() {
     assert_eq!(times[0], times[1], "two copies of the game have different times at one wake-up");
 }
 
-/// The README's `#[tokio::main]`, which then enters the frame loop of `docs/embedding.md`.
+/// The README's `#[tokio::main]`, which then enters the frame loop of `docs/events.md`.
 #[tokio::test]
 async fn a_frame_loop_under_an_async_main_gets_every_event() {
     let game = Game::new(20);
