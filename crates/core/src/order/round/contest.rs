@@ -10,6 +10,7 @@ use crate::council::seat::Seat;
 use crate::net::Net;
 use crate::order::suggestion::{self, Choice};
 use crate::order::timing::{HASTY_ATTEMPTS, Timing};
+use crate::params::FULL_MESH;
 use crate::timeouts;
 use crate::types::Identity;
 use crate::vote::Digest;
@@ -130,10 +131,12 @@ impl OpenRound {
         // The first suggestions travel while the timeouts are collected. One that came late would
         // divide the seats, so each suggester starts a little early, or as soon as another has.
         // Only hubs' queues put that off: behind a slow relay the suggestion is as slow as the vote.
+        // Beyond a full mesh, a world that is merely full would pay for many needless suggestions.
+        let is_punctual = net.has_slow_relay() || ledger.members() <= FULL_MESH;
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
             && (seat.is_nearly_overdue(net.now)
-                || (net.has_slow_relay() && seat.is_overdue(net.now, timing.patience * 3 / 4))
+                || (is_punctual && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
