@@ -878,3 +878,6 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
 - [6200](6200-a-thousand-real-peers-on-one-vote.md) A thousand real peers on one vote
+- [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
+- [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits
+- [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
