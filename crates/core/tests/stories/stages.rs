@@ -36,7 +36,9 @@ fn a_healthy_round_passes_its_stages_in_order_and_waits_for_nothing() {
         let steps =
             [Cutoff, Draft, Prevote].into_iter().chain(second_vote).chain([Proof, Applied, Synced]);
         let steps = Vec::from_iter(steps.map(ms));
-        assert!(steps.is_sorted() && ms(Cutoff) + 100 < ms(Synced), "{steps:?}");
+        // The reports take one hop, and each vote takes two.
+        let hops = if takes_two_votes { 5 } else { 3 };
+        assert!(steps.is_sorted() && ms(Cutoff) + 20 * hops < ms(Synced), "{steps:?}");
         assert!(ms(CallToAnswer).abs_diff(ms(CallToRoundEnd) + ms(Synced)) < 20, "{times_ms:?}");
         assert_eq!(Vec::from_iter(waits[&Role::Hub].keys()), [&Wait::Nothing]);
         assert!(prevotes[&Source::Draft] > 0 && prevotes.keys().all(|&it| it <= Source::Ride));
