@@ -10,6 +10,7 @@ use crate::council::seat::Seat;
 use crate::net::Net;
 use crate::order::suggestion::{self, Choice};
 use crate::order::timing::{HASTY_ATTEMPTS, Timing};
+use crate::params::FULL_MESH;
 use crate::timeouts;
 use crate::types::Identity;
 use crate::vote::Digest;
@@ -102,7 +103,9 @@ impl OpenRound {
     /// then has its own parcels and gossip has yet to mend, so seats prevote the empty set, which needs
     /// no suggestion. The round's calls are by then too old to expire, and are stamped again.
     pub(super) fn follows_a_cut(&mut self, net: &Net) -> bool {
-        let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
+        // The round in which this peer's clock waited out the cut had long ended for a side that was a round ahead.
+        let due = self.ended.into_iter().chain(self.began.map(|it| it + net.round)).min();
+        let age = due.map_or(Duration::ZERO, |due| net.now.since(due));
         self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
             age.saturating_sub(seat.waited(net.now)) > net.duration(timeouts::ABANDON_ROUND)
         })
@@ -128,10 +131,12 @@ impl OpenRound {
         // The first suggestions travel while the timeouts are collected. One that came late would
         // divide the seats, so each suggester starts a little early, or as soon as another has.
         // Only hubs' queues put that off: behind a slow relay the suggestion is as slow as the vote.
+        // Beyond a full mesh, a world that is merely full would pay for many needless suggestions.
+        let is_punctual = net.has_slow_relay() || ledger.members() <= FULL_MESH;
         let own = seat.voter().attempt();
         let is_due = own < HASTY_ATTEMPTS
             && (seat.is_nearly_overdue(net.now)
-                || (!net.has_hubs && seat.is_overdue(net.now, timing.patience * 3 / 4))
+                || (is_punctual && seat.is_overdue(net.now, timing.patience * 3 / 4))
                 || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
         let attempt = own + u32::from(is_due);
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
