@@ -34,7 +34,7 @@ pub struct Succession {
     census: Census,
     /// The liars that the last draw bears, while members have done nothing since but leave politely.
     ceiling: Option<usize>,
-    /// The round whose chain seeded the last draw.
+    /// The round whose chain seeded the last draw, and one more for each that has ended early since.
     drawn: Round,
     /// The next council, from its draw to its handover.
     pub successors: Option<Arc<Council>>,
@@ -82,6 +82,11 @@ impl Succession {
         if self.census.end_term(periods, roster.voters().count(), evicted) || has_newcomers {
             self.ceiling = None;
         }
+    }
+
+    /// So many rounds of a term have ended early. They take nothing from an epoch, or from the time to warm up.
+    pub(crate) fn put_off(&mut self, early: u64) {
+        self.drawn = self.drawn + early;
     }
 
     /// Starts the census afresh from the roster that a recovery leaves.

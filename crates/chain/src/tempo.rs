@@ -38,6 +38,8 @@ pub struct Tempo {
     pub last_early: Round,
     /// How many had at the end of the last term.
     early_by_term: u64,
+    /// How many had when the trustees were last asked to sign.
+    pub(crate) early_by_proposal: u64,
 }
 
 impl Tempo {
@@ -51,6 +53,11 @@ impl Tempo {
     pub(crate) fn end_term(&mut self, round: Round) -> Option<Round> {
         let before = round - WINDOW - std::mem::replace(&mut self.early_by_term, self.early);
         Some(Round((round - self.early).0 / WINDOW * WINDOW)).filter(|&it| it > before)
+    }
+
+    /// How many rounds of the term under way have ended early.
+    pub(crate) fn early_in_term(&self) -> u64 {
+        self.early.saturating_sub(self.early_by_term)
     }
 
     /// How many more rounds may end early in the period under way.

@@ -76,6 +76,8 @@ pub(crate) struct TermEnd<'a> {
     /// The last council that is fixed, unless councils are drawn by lot. Liars could grind both lots.
     pub council: Option<&'a Council>,
     pub liars_percent: u8,
+    /// How many rounds have ended early since the last proposal. They take none of the time to sign.
+    pub early_since_proposal: u64,
 }
 
 fn trustee(member: &Member) -> Option<Trustee> {
@@ -169,14 +171,21 @@ impl Trusteeship {
         self.proposal.as_ref().is_none_or(fits)
     }
 
+    /// Whether a proposal was made in this round.
+    pub(crate) fn was_asked_in(&self, round: Round) -> bool {
+        self.proposal.as_ref().is_some_and(|it| it.claim.round() == round)
+    }
+
     /// Proposes whatever the trustees should sign next. `checkpoints` are those before the term's last round.
     pub(crate) fn end_term(
         &mut self,
         end: &TermEnd,
         checkpoints: impl DoubleEndedIterator<Item = CheckpointId> + Clone,
     ) {
-        let lapsed =
-            self.proposal.take_if(|it| end.round.since(it.claim.round()) >= SIGNING_ROUNDS);
+        let has_had_time = |it: &mut Proposal| {
+            (end.round - end.early_since_proposal).since(it.claim.round()) >= SIGNING_ROUNDS
+        };
+        let lapsed = self.proposal.take_if(has_had_time);
         let is_free = self.proposal.is_none() && self.sitting.iter().all(|it| it.since < end.round);
         let Some(newest) = checkpoints.clone().next_back().filter(|_| is_free) else {
             return;

@@ -203,6 +203,28 @@ fn half_of_the_trustees_cannot_hand_over_and_the_world_then_starts_a_new_way() {
 }
 
 #[test]
+fn rounds_that_end_early_take_nothing_from_the_time_to_sign_or_from_an_epoch() {
+    let rounds = [0, 3].map(|early_of_four| {
+        let mut town = Town::of(4, Scheme::Insecure).fork(|it| it < 2);
+        let old = town.ledger.pin();
+        town.join(4..8);
+        let (began, mut seeds) = (town.ledger.head, Vec::new());
+        while town.ledger.pin() == old {
+            town.ledger.tempo.early += u64::from(town.ledger.head.0 % 4 < early_of_four);
+            town.round(&[]);
+            seeds.push(town.ledger.term(town.ledger.head + 1).council.seed);
+        }
+        seeds.dedup();
+        assert!((2..=3).contains(&seeds.len()), "{} draws", seeds.len());
+        town.ledger.head.since(began)
+    });
+    assert!(
+        rounds[0] > 30 * WINDOW && rounds[1].abs_diff(4 * rounds[0]) <= 4 * WINDOW,
+        "{rounds:?}"
+    );
+}
+
+#[test]
 fn a_signer_counts_once_and_a_minority_not_at_all() {
     let town = Town::of(3, Scheme::Bls);
     let (sitting, rules) =

@@ -29,6 +29,7 @@ impl Ledger {
             roster: &self.roster,
             council: (!self.succession.is_by_lot(&self.roster)).then_some(&self.terms[1].council),
             liars_percent: self.succession.settings().liars_percent,
+            early_since_proposal: self.tempo.early.saturating_sub(self.tempo.early_by_proposal),
         })
     }
 
@@ -47,6 +48,9 @@ impl Ledger {
         let mut trusteeship = std::mem::take(&mut self.trusteeship);
         if let Some(end) = self.term_end() {
             Arc::make_mut(&mut trusteeship).end_term(&end, self.checkpoints.iter().copied());
+        }
+        if trusteeship.was_asked_in(self.head) {
+            self.tempo.early_by_proposal = self.tempo.early;
         }
         self.trusteeship = trusteeship;
     }

@@ -19,7 +19,7 @@ use crate::vote::Digest;
 /// A round's pool holds several times what an honest world admits in a round.
 const POOL_ROUNDS: f64 = 8.0;
 const LEAST_POOL_BYTES: usize = 1 << 20;
-/// How many sealed rounds stay in memory for links that are a little behind.
+/// For how many periods sealed rounds stay in memory, for links that are a little behind and to be compared with other proofs.
 pub(crate) const RECENT_ROUNDS: usize = 48;
 /// How many of the late parcels of older rounds are remembered.
 const MAX_REPORTED: usize = 1024;
@@ -42,6 +42,7 @@ pub(crate) struct Recent {
     pub term: Term,
     /// The parcels that came too late and have been reported.
     pub late: Vec<ParcelId>,
+    period: Round,
 }
 
 impl Window {
@@ -150,9 +151,10 @@ impl Window {
         });
         let cut_off: u64 = void.map(|it| it.1.event_count()).sum();
         let names = late.iter().map(|it| it.0).collect();
-        self.recent.push_front(Recent { block: block.clone(), term, late: names });
-        for Recent { block, late, .. } in self.recent.drain(self.recent.len().min(RECENT_ROUNDS)..)
-        {
+        let period = ledger.period();
+        self.recent.push_front(Recent { block: block.clone(), term, late: names, period });
+        let is_old = |it: &mut Recent| period.since(it.period) >= RECENT_ROUNDS as u64;
+        while let Some(Recent { block, late, .. }) = self.recent.pop_back_if(is_old) {
             late.into_iter().for_each(|name| self.reported.push_front((block.round(), name)));
             self.reported.truncate(MAX_REPORTED);
         }

@@ -15,7 +15,7 @@ use crate::types::stats::quantile;
 use crate::types::{Contact, Date, PeerId, Round, Time};
 use crate::wire::{BootstrapInfo, Message};
 
-/// How many rounds a peer makes up by asking for proofs and parcels, without a replay. Further behind, it takes
+/// How many rounds a peer makes up by asking for proofs and parcels, without a replay. More periods behind, it takes
 /// no calls. One that has just come has none of the open rounds' parcels, and replays faster than it asks.
 const REACH: u64 = QUIET_BATCH + 4;
 const COLD_REACH: u64 = 3;
@@ -109,9 +109,12 @@ impl Catchup {
         let queue = net.inbound_queue().div_duration_f64(net.round) as u64;
         let unheard = queue.min(WINDOW / 2 - SWAMPED_REACH);
         // A quiet batch alone takes up most of the reach.
-        let is_far =
-            lag > REACH - if replica.window().is_quiet(ledger.head + 1) { 0 } else { unheard };
-        let since = replica.fell_behind().or((is_far || to_go > WINDOW).then_some(net.now));
+        let reach = REACH - if replica.window().is_quiet(ledger.head + 1) { 0 } else { unheard };
+        let is_far = lag > reach;
+        // Rounds that ended early have taken no time, and a replay brings them before a call would expire.
+        let early = elsewhere.1.saturating_sub(ledger.tempo.early);
+        let is_late = lag > reach + early || to_go > WINDOW + early;
+        let since = replica.fell_behind().or(is_late.then_some(net.now));
         // A suspect may be evicted in the very next rounds, and would be live only for a moment.
         let is_suspect = ledger.roster.find(cx.me).is_some_and(|(_, me)| me.suspected.is_some());
         let fell_behind = since.filter(|_| to_go + unheard > WINDOW / 2 || is_suspect);
