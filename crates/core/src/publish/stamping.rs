@@ -391,7 +391,8 @@ impl Publishing {
         }
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
-        let haste = tempo::haste(cx, replica, (lead, may_name_end), (bytes, self.stamped));
+        let haste =
+            tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped));
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
         if haste.is_some_and(|it| it.is_due) {
             self.publisher.hurry();

@@ -10,6 +10,8 @@ use crate::chain::change::{Change, End};
 use crate::chain::ledger::Ledger;
 use crate::chain::tempo::FASTEST;
 use crate::context::Context;
+use crate::council::exchange::takes_turns;
+use crate::gossip::push::Gossip;
 use crate::net::hubs::{LENIENCE, rounds_on_line};
 use crate::net::link::Link;
 use crate::net::uplink::unpack_rate;
@@ -47,8 +49,8 @@ const MOST_DOUBLINGS: u32 = 7;
 pub(crate) struct Tempo {
     /// The most that it has been able to afford since then, if that is more than it has said.
     could: Option<(u8, Time)>,
-    /// When it last asked for a tempo, and when for a slower one.
-    asked: Option<Time>,
+    /// The tempo that it last asked for and when, and when it last asked for a slower one.
+    asked: Option<(u8, Time)>,
     fell: Time,
     falls: u32,
 }
@@ -76,18 +78,22 @@ impl Tempo {
         if net.now.since(self.fell) > 16 * pause {
             (self.fell, self.falls) = (net.now, self.falls.saturating_sub(1));
         }
-        let raised = self.could.filter(|it| net.now.since(it.1) >= pause).map(|it| it.0);
+        // The whole world waits for a newcomer's first word.
+        let is_due = |since| self.asked.is_none() || net.now.since(since) >= pause;
+        let raised = self.could.filter(|it| is_due(it.1)).map(|it| it.0);
         let tempo = if borne < said { sure } else { raised? };
-        // A word takes a seal to count, and a world beyond a full mesh has no use for any.
-        if self.asked.is_some_and(|then| net.now.since(then) < net.time_to_seal())
-            || ledger.roster.listed() > FULL_MESH
-        {
+        // A word takes a seal to count, and a world beyond a full mesh has no use for any. One that has counted
+        // does not hold up the next rise, since a newcomer's line is measured in steps.
+        let is_too_soon = |(last, then): (u8, Time)| {
+            net.now.since(then) < net.time_to_seal() && !(last == said && tempo > said)
+        };
+        if self.asked.is_some_and(is_too_soon) || ledger.roster.listed() > FULL_MESH {
             return None;
         }
         if tempo < said {
             (self.fell, self.falls) = (net.now, MOST_DOUBLINGS.min(self.falls + 1));
         }
-        (self.asked, self.could) = (Some(net.now), None);
+        (self.asked, self.could) = (Some((tempo, net.now)), None);
         Some(Change::Tempo(tempo))
     }
 }
@@ -112,7 +118,13 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     {
         return 0;
     }
-    let work = Duration::from_micros(2 * params::vote_us(seats)) + SEAT_COST * (seats as u32 - 1);
+    // By turns, a seat sends to two collectors, and is one of two for the others.
+    let others = if takes_turns(net, &ledger.term(ledger.head + 1).council, lenient) {
+        4
+    } else {
+        seats as u32 - 1
+    };
+    let work = Duration::from_micros(2 * params::vote_us(seats)) + SEAT_COST * others;
     let by_processor =
         net.round.div_duration_f64(LEAST_INTERVAL.max(work.div_f64(PROCESSOR_SHARE)));
     // One of a few slow lines has a faster one collect its votes.
@@ -161,14 +173,17 @@ pub(super) fn haste(
     cx: &Context,
     replica: &Replica,
     (lead, may_name_end): (Duration, bool),
-    (bytes, signed): (usize, Time),
+    (gossip, bytes, signed): (&Gossip, usize, Time),
 ) -> Option<Haste> {
     let (net, clock, window) = (&cx.net, replica.clock(), replica.window());
     let (allowed, path) = (replica.ledger().tempo.allowed, cx.timing.longest_path);
     let (interval, current) = (net.round / (u32::from(allowed) + 1), clock.read(net.now).0);
     let is_unnamed = |round| window.open(round).is_some_and(|it| !it.has_substance());
     // Seats wait for no copy that has to be asked for.
-    let lead = lead.max(net.backlog() + net.uplink.time_to_send(bytes * net.neighbours.len()));
+    let is_helped = allowed > 0 && gossip.helpers(net, bytes).is_some();
+    let copies = if is_helped { 2 } else { net.neighbours.len() };
+    let sending = net.backlog() + net.uplink.time_to_send(bytes * copies);
+    let lead = if is_helped { sending.max(path) } else { sending.max(lead) };
     if allowed == 0 || !may_name_end || lead > interval.max(3 * path) {
         return None;
     }
@@ -194,7 +209,8 @@ impl Haste {
     pub fn end_of(self, cx: &Context, replica: &Replica, round: Round) -> Option<End> {
         let (net, clock, open) = (&cx.net, replica.clock(), replica.window().open(round)?);
         let (mut end, heard) = (clock.end_of(round), net.now + self.lead + cx.timing.longest_path);
-        if !open.has_substance() && is_calm(cx, replica, round) {
+        // Another publisher may have named a late end, since it misjudges its paths.
+        if is_calm(cx, replica, round) {
             // The ends that are left share the rest of the period evenly.
             let last = replica.last_busy_end(round);
             let rest = end.since(last).min(net.round) / (u32::from(open.credit) + 1);

@@ -27,9 +27,13 @@ use crate::gossip::push::Gossip;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::order::window::Window;
+use crate::params::FULL_MESH;
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
 use crate::types::{Contact, PeerId, Round, Time};
+
+/// How many parcels a peer names to a neighbour that has restarted, in each period. They fit a datagram.
+const MOST_BRIEFED: usize = 128;
 
 pub(crate) struct Spread {
     gossip: Gossip,
@@ -81,6 +85,23 @@ impl Spread {
             self.introductions.review(net, ledger, hubs);
         }
         self.barred.review(ledger);
+        if ledger.roster.listed() <= FULL_MESH && cx.is_stalled() {
+            Self::brief_restarted(&mut cx.net, replica.window());
+        }
+    }
+
+    /// Tells the neighbours that have restarted of the parcels that a stalled world waits to seal. Those that came while
+    /// they were away would otherwise divide the seats, once they vote.
+    fn brief_restarted(net: &mut Net, window: &Window) {
+        let unsealed = window.touched().filter(|it| it.proof.is_none());
+        let headers = unsealed.flat_map(|it| it.pool.kept()).map(|it| it.header);
+        let names = headers.filter(|it| !it.name.is_suggestion()).map(|it| (it.round, it.name));
+        let names = Vec::from_iter(names.take(MOST_BRIEFED));
+        for id in net.neighbours.clone() {
+            if net[id].alive && !net[id].heartbeat.flags.serving {
+                net[id].haves.extend(&names);
+            }
+        }
     }
 
     /// Decides whether this peer's own parcels go to hubs, and how far ahead. Call this once a round.

@@ -15,13 +15,19 @@ use crate::sync::catchup::Catchup;
 use crate::types::{PeerId, Round};
 use crate::wire::{Frame, Message};
 
+/// Seats do without each other's proofs only if a quorum has so many votes to spare, and under this share of packets
+/// is lost. Otherwise they too often lack one (journal 6301).
+const SPARE_VOTES: usize = 2;
+const SPARING_LOSS: f64 = 0.025;
+
 impl Spread {
     /// Pushes the proofs whose sets are now here: to its children and, unless most peers have them from their own
     /// hubs, to near listeners and a few links anywhere.
     pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
-        for open in replica.split().2.touched_mut() {
+        let (ledger, _, window) = replica.split();
+        for open in window.touched_mut() {
             let Some(is_from_hub) = open.take_proof_to_pass_on() else { continue };
             // The set of a proof of several rounds is that of the last.
             let Some(proof) =
@@ -33,7 +39,15 @@ impl Spread {
                 |&id: &LinkId| net.get(id).is_some_and(|it| it.alive) && !open.is_held_by(net, id);
             let mut targets = Vec::from_iter(net.places().filter(|id| lacks(id) && net[*id].child));
             if !is_from_hub {
+                // Every seat of a world with a tempo has had the votes or a certificate from the others.
+                let council = &ledger.term(open.round).council;
+                let is_spare = open.brisk_age.is_some()
+                    && council.len() >= council.thresholds().quorum() + SPARE_VOTES
+                    && net.mean_loss() < SPARING_LOSS;
                 let listeners = self.gossip.listeners().iter().copied();
+                let listeners = listeners.filter(|&id| {
+                    !is_spare || net.get(id).is_some_and(|it| council.seat_of(it.peer).is_none())
+                });
                 targets.extend(listeners.filter(|id| lacks(id) && !net[*id].child));
                 let others =
                     net.neighbours.iter().copied().filter(|id| lacks(id) && !targets.contains(id));

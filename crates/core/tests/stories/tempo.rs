@@ -1,14 +1,17 @@
 //! Rounds that end early, as those of a small world do that can afford it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use murmuration_core::params::WINDOW;
-use murmuration_core::wire::{Change, End, Frame, Header, Item, Parcel, ParcelId};
-use murmuration_core::{Block, MAX_PAYLOAD_BYTES, Manifest, Phase, Record, Round};
+use murmuration_core::vote::{Digest, Memory, Step};
+use murmuration_core::wire::{
+    Change, End, Frame, Header, Item, Message, Parcel, ParcelId, Signers, Span, Statement, Sum,
+};
+use murmuration_core::{Block, MAX_PAYLOAD_BYTES, Manifest, Peer, Phase, Record, Round, Scheme};
 
-use crate::forgery::{hand_over, round_under_way};
+use crate::forgery::{hand_over, round_under_way, tell};
 use crate::snapshots::snapshot;
 use crate::steps::{pass_checkpoint, status};
 use crate::village::{Village, identity};
@@ -159,6 +162,62 @@ fn a_silent_friend_has_whole_periods_in_which_to_return() {
 }
 
 #[test]
+fn a_peer_that_is_cut_off_for_half_a_second_takes_every_call() {
+    let mut village = brisk_world(4, |_| {});
+    play(&mut village, 2.0);
+    village.isolate(&[3]);
+    for step in 0..150 {
+        if step == 25 {
+            village.cut.clear();
+        }
+        village.publish(3, "mine").unwrap();
+        (0..3).for_each(|index| _ = village.publish(index, "theirs").unwrap());
+        village.run(0.02);
+    }
+}
+
+#[test]
+fn a_second_proof_for_a_round_that_is_three_seconds_old_stops_a_peer() {
+    let mut village = brisk_world(3, |_| {});
+    play(&mut village, 1.0);
+    let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
+    let (round, span, digest) = (ledger.head + 4, Span::ONE, Digest([7; 32]));
+    let anchor = ledger.term(round).anchor;
+    let statement = Statement { round, span, attempt: 0, step: Step::Precommit, digest, anchor };
+    let sign = |peer: &mut Peer, _| peer.sign_vote(statement, Memory::Sure).unwrap();
+    let votes = [0, 1].map(|liar| village.with(liar, sign));
+    play(&mut village, 3.0);
+    assert!(status(&mut village, 2).round > round + 2 * WINDOW);
+    let signers = votes.iter().flat_map(|vote| vote.signers.unpack(3).unwrap());
+    let signature = Scheme::Insecure.sum(votes.iter().map(|vote| vote.signature)).unwrap();
+    let rival = Sum { statement, signers: Signers::pack(signers).unwrap(), signature };
+    tell(&mut village, 0, 2, &Frame::Message(Message::Proof(rival.into())));
+    assert_eq!(village.phase(2), Phase::Diverged);
+}
+
+/// The transport would put two copies that leave together in one packet, which is then lost as one.
+#[test]
+fn a_parcel_comes_in_time_though_all_that_is_sent_with_it_is_lost() {
+    let mut village = brisk_world(4, |_| {});
+    let (mut rng, mut first_copies) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+    village.censor = Some(Box::new(move |now, to, datagram| {
+        Frame::parse(datagram).any(|frame| match frame {
+            Ok(Frame::Ball(_, bytes)) => {
+                to != 0 && *first_copies.entry((to, bytes.to_vec())).or_insert(now) == now
+            }
+            Ok(Frame::Heartbeat(_)) => rng.u8(..100) == 0,
+            _ => false,
+        })
+    }));
+    village.run(60.0);
+    let call = |_| {
+        village.run(0.2);
+        answer_ms(&mut village, 0, vec![b'x'])
+    };
+    assert!((0..20).map(call).max() <= Some(100));
+}
+
+#[test]
 fn a_peer_says_how_many_periods_it_is_behind() {
     let mut village = brisk_world(4, |_| {});
     village.houses[3].expired = Some(Vec::new());
@@ -233,10 +292,11 @@ fn a_tempo_outlasts_a_checkpoint_and_a_power_cut_everywhere() {
     assert!(village.accepts(newcomer, "new"));
 }
 
-/// The liar names an end that has long passed, for every open round.
+/// The liar names an end that has long passed, for every open round. If it begins suddenly, so many may end at once that
+/// members ask for whole periods. Its own peer's word then equivocates, which bars it.
 #[test]
 fn a_liar_ends_no_more_rounds_early_than_the_tempo_allows_and_keeps_nobody_out() {
-    for ends_early in [false, true] {
+    for (ends_early, is_sudden) in [(false, true), (true, true), (true, false)] {
         let mut village = brisk_world(4, |it| it.ends_early = Some(ends_early));
         let (liar, allowed) = (3, u64::from(tempo(&mut village, 0)));
         village.with(liar, |peer, _| peer.be_liar());
@@ -245,8 +305,9 @@ fn a_liar_ends_no_more_rounds_early_than_the_tempo_allows_and_keeps_nobody_out()
         let (mut named, mut tickets) = (round_under_way(&mut village, 0), Vec::new());
         for step in 0..1000 {
             let ledger = village.with(0, |peer, _| peer.ledger().unwrap().clone());
-            while named < ledger.head + WINDOW / 2 {
-                named = named + 1;
+            let reach = if is_sudden { WINDOW } else { 4 + step / 80 };
+            while named < ledger.head + reach.min(WINDOW / 2) {
+                named = named.max(ledger.head) + 1;
                 let slot = ledger.roster.find(identity(liar).id()).unwrap().0;
                 let (name, mut items) = (ParcelId { slot, index: 0 }, Vec::new());
                 Item::Change(Change::End(End::at(ledger.period() - 20, 0))).write(&mut items);
@@ -261,7 +322,8 @@ fn a_liar_ends_no_more_rounds_early_than_the_tempo_allows_and_keeps_nobody_out()
         village.run(2.0);
         assert!((world_seconds(&mut village, 0) - time - 12.0).abs() < 2.0);
         let ended = early_rounds(&mut village, 0) - early;
-        assert!(ended <= 122 * allowed && (ended > 100) == ends_early, "{ended}");
+        let least = if is_sudden { 12 } else { 300 };
+        assert!(ended <= 122 * allowed && (ended > least) == ends_early, "{ended}");
         assert!(
             tickets.iter().all(|it| village.houses[0].answers.get(it).is_some_and(Option::is_some))
         );
