@@ -7,3 +7,4 @@ pub(crate) mod record;
 mod repeated_keys;
 pub(crate) mod rewind;
 pub(crate) mod sequences;
+mod terse;

@@ -6,6 +6,7 @@
 //! body    kind u8 | round u64 | after u64 | through u64 | the record
 //!    or   4 u8    | round u64 | after u64 | through u64 | note's start u32, end u32 | abridged block
 //!    or   6 u8    | repeats u8 | the body of a block with no parcels, or of a note
+//!    or   7 u8    | kind, round, after, positions taken, note's start and length, as varints | terse record
 //! ```
 //!
 //! Each checksum of the header covers all before it. The part up to the first is the same in every format.
@@ -17,6 +18,9 @@
 //!
 //! An abridged block leaves out the parcels of an earlier note in the same segment. A crash, a
 //! rollback and retention can each take the block without the note, but never the note alone.
+//!
+//! A [terse](Record::to_terse) record leaves out all that such a note implies. Only format 11 has those, and a log takes
+//! that format once one of its rounds has ended early.
 //!
 //! `synced` is how many bytes of the segment were durable when the frame was written. It tells a
 //! torn write from damage: a bad frame is damage if a later frame says that it had been synced. A
@@ -44,11 +48,14 @@ const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 pub const FORMAT: u32 = 9;
 /// What one says instead whose checkpoint leaves out keys. An earlier program would take that record for damage.
 pub const SHORTENED_FORMAT: u32 = 10;
+/// What one says that may also have terse records.
+pub const TERSE_FORMAT: u32 = 11;
 /// Earlier formats have the same frames, but records that this version cannot read.
 const OLDEST_FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
 const RUN: u8 = 6;
+const TERSE: u8 = 7;
 
 /// Stands for the key of the peer whose log it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +103,7 @@ impl Header {
         };
         if !segment.starts_with(MAGIC) || !is_intact(16) {
             return Ok(None);
-        } else if !(OLDEST_FORMAT..=SHORTENED_FORMAT).contains(&word(segment, 8)) {
+        } else if !(OLDEST_FORMAT..=TERSE_FORMAT).contains(&word(segment, 8)) {
             return Err(LogError::Version(word(segment, 8)));
         }
         Ok(is_intact(HEADER_BYTES - 4).then(|| Self {
@@ -182,41 +189,42 @@ impl Label {
     pub fn split(body: &[u8]) -> Option<(Self, Contents<'_>)> {
         let (repeats, body) =
             if let [RUN, repeats, first @ ..] = body { (*repeats, first) } else { (0, body) };
-        let (label, record) = body.split_first_chunk::<LABEL_BYTES>()?;
+        let (code, [round, after, through], contents) = if let [TERSE, rest @ ..] = body {
+            let ((code, [round, after, taken, start, length]), record): (TerseLabel, _) =
+                postcard::take_from_bytes(rest).ok()?;
+            let (through, note) = (after.checked_add(taken)?, start..start.checked_add(length)?);
+            (code, [round, after, through], Contents::Terse(note, record))
+        } else {
+            let (label, record) = body.split_first_chunk::<LABEL_BYTES>()?;
+            let contents = if label[0] == ABRIDGED {
+                let (note, block) = record.split_first_chunk::<8>()?;
+                Contents::Abridged(word(note, 0).into()..word(note, 4).into(), block)
+            } else {
+                Contents::Whole(record)
+            };
+            (label[0], [1, 9, 17].map(|at| long_word(label, at)), contents)
+        };
         let kinds =
             [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block, Kind::Block];
-        let kind = *kinds.get(usize::from(label[0]))?;
-        let [round, after, through] = [1, 9, 17].map(|at| long_word(label, at));
+        let (kind, is_empty) = (*kinds.get(usize::from(code))?, code == EMPTY_BLOCK);
         // A checkpoint has one position, so the place of the other is free.
         let (after, steady_from) =
             if kind == Kind::Checkpoint { (through, Round(after)) } else { (after, Round(0)) };
         let (round, after, through) = (Round(round), Position(after), Position(through));
-        let contents = if label[0] == ABRIDGED {
-            let (note, block) = record.split_first_chunk::<8>()?;
-            Contents::Abridged(word(note, 0).into()..word(note, 4).into(), block)
-        } else {
-            Contents::Whole(record)
-        };
-        Some((
-            Self {
-                kind,
-                round,
-                after,
-                through,
-                is_empty: label[0] == EMPTY_BLOCK,
-                repeats,
-                steady_from,
-            },
-            contents,
-        ))
+        Some((Self { kind, round, after, through, is_empty, repeats, steady_from }, contents))
     }
 }
+
+/// A kind, and then the round, the position before, the positions taken, and the start and the length of the note's frame.
+type TerseLabel = (u8, [u64; 5]);
 
 /// What follows a label.
 pub enum Contents<'a> {
     Whole(&'a [u8]),
     /// Where the note's frame is, and the block's own bytes.
     Abridged(Range<u64>, &'a [u8]),
+    /// The same for a terse record. The range is empty if it needs no note.
+    Terse(Range<u64>, &'a [u8]),
 }
 
 impl Contents<'_> {
@@ -224,7 +232,9 @@ impl Contents<'_> {
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Whole(record) => record.len() as u64,
-            Self::Abridged(note, block) => note.end.saturating_sub(note.start) + block.len() as u64,
+            Self::Abridged(note, own) | Self::Terse(note, own) => {
+                note.end.saturating_sub(note.start) + own.len() as u64
+            }
         }
     }
 }
@@ -254,25 +264,33 @@ pub fn repeats(records: &[Record]) -> u8 {
     records.windows(2).take(u8::MAX.into()).take_while(follows).count() as u8
 }
 
-/// A record, the number of its successors that go with it, and the note that may abridge it.
-pub type Entry<'a> = (&'a Record, u8, Option<&'a Source>);
+/// A record, the number of its successors that go with it, the note that may abridge it, and the format of its segment.
+pub type Entry<'a> = (&'a Record, u8, Option<&'a Source>, u32);
 
-fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
+fn write_body((record, repeats, source, format): Entry, out: &mut Vec<u8>) {
     let Label { kind, round, after, through, is_empty, steady_from, .. } = Label::of(record);
     if repeats > 0 {
         out.extend([RUN, repeats]);
     }
     let second = if kind == Kind::Checkpoint { steady_from.0 } else { after.0 };
     let label = [round.0, second, through.0].map(u64::to_le_bytes);
-    if let (Record::Block(block), Some(Source { note, bytes })) = (record, source)
-        && !is_empty
+    let code = if is_empty { EMPTY_BLOCK } else { kind as u8 };
+    let source = source.filter(|_| !is_empty);
+    if format >= TERSE_FORMAT
+        && let Some(terse) = record.to_terse(source.map(|it| &*it.note))
     {
+        let Range { start, end } = source.map_or(0..0, |it| it.bytes.clone());
+        let label: TerseLabel =
+            (code, [round.0, after.0, through.since(after), start, end - start]);
+        postcard::to_io(&(TERSE, label), &mut *out).expect("numbers always encode into memory");
+        out.extend(terse);
+    } else if let (Record::Block(block), Some(Source { note, bytes })) = (record, source) {
         out.push(ABRIDGED);
         out.extend(label.as_flattened());
         out.extend([bytes.start, bytes.end].map(|at| small(at).to_le_bytes()).as_flattened());
         note.abridge(block, out);
     } else {
-        out.push(if is_empty { EMPTY_BLOCK } else { kind as u8 });
+        out.push(code);
         out.extend(label.as_flattened());
         record.encode(out);
     }

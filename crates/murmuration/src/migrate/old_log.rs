@@ -163,7 +163,7 @@ impl OldLog {
                 }
                 return Some(None);
             }
-            (_, Contents::Abridged(..)) => return None,
+            (_, Contents::Abridged(..) | Contents::Terse(..)) => return None,
         };
         self.pass(label)
             .filter(|()| (block.after(), block.through()) == (label.after, label.through))?;

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use murmuration_core::*;
 
 mod damage;
+mod terse;
 
 use super::frame::{self, FRAME_BYTES, Label};
 use super::{Log, LogStats, LogSummary, Writer, cut_after};
@@ -185,19 +186,22 @@ fn write_until_full(disk: &Memory, records: &[Record]) -> usize {
 
 #[test]
 fn a_crash_at_any_byte_keeps_all_that_was_synced_and_the_log_goes_on() {
+    crash_at_any_byte(&history());
+}
+
+fn crash_at_any_byte(records: &[Record]) {
     type Crash = fn(&mut [u8]);
     let kill: Crash = |_| {};
     let zeroed: Crash = |unsynced| unsynced.fill(0);
     let garbled: Crash = |unsynced| unsynced.iter_mut().for_each(|byte| *byte ^= 0xa5);
     let holed: Crash = |unsynced| unsynced.iter_mut().take(20).for_each(|byte| *byte = 0);
-    let records = history();
-    let (whole, log) = written(&records);
+    let (whole, log) = written(records);
     assert!(lock(&whole.0).files.len() > 1, "crashes must also fall between segments");
 
     for room in 0..=log.stats().bytes_written as usize {
         let disk = Memory::default();
         lock(&disk.0).room = Some(room);
-        let durable = write_until_full(&disk, &records);
+        let durable = write_until_full(&disk, records);
         let torn = [kill, zeroed, garbled, holed]
             .map(|crash| disk.altered(|_, bytes, synced| crash(&mut bytes[synced..])));
         let dropped = disk.altered(|_, bytes, synced| bytes.truncate(synced));
@@ -211,7 +215,7 @@ fn a_crash_at_any_byte_keeps_all_that_was_synced_and_the_log_goes_on() {
             assert_eq!(again.open().unwrap().1.len(), kept.len(), "at byte {room}");
 
             log.commit(&records[kept.len()..]).unwrap();
-            assert_eq!(encoded(&disk.open().unwrap().1), encoded(&records), "at byte {room}");
+            assert_eq!(encoded(&disk.open().unwrap().1), encoded(records), "at byte {room}");
         }
     }
 }
