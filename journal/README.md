@@ -881,3 +881,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
 - [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits
 - [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
+- [6300](6300-what-still-counted-rounds.md) What still counted rounds where it meant time, and what rightly does
