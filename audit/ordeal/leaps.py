@@ -98,7 +98,6 @@ async def leaping_members(w: World) -> None:
     w.restore(restored, copy)
     w.empty_log(emptied)
     for peer in away:
-        peer.disk.take_as_durable()
         w.spawn(keep_calls_open(w, peer))
     w.write("leapers", peers=[it.name for it in away[:2]])
     leaps = await gather(*(stumble(w, peer, join=stayed if peer is emptied else ()) for peer in away))

@@ -359,6 +359,12 @@ class World:
         self.write("disk", what="restore", peer=peer.name)
         shutil.rmtree(peer.dir)
         shutil.copytree(copy, peer.dir)
+        self.sync(peer)
+
+    def sync(self, peer):
+        """What this program or a command has done to a folder is not watched, and outlasts a reboot."""
+        if peer.disk:
+            peer.disk.take_as_durable()
 
     def roll_back(self, peer, copy):
         """As a file system's snapshot does. Nothing in the folder shows it, and after a `reboot` nothing at all."""
@@ -367,6 +373,7 @@ class World:
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
         os.link(f"{copy}-stamp", peer.dir / "stamp")
         shutil.copytree(copy, peer.dir, dirs_exist_ok=True, copy_function=shutil.copy)
+        self.sync(peer)
 
     def move(self, peer):
         """To another machine. Nothing is lost, so it excuses no more than a restart."""
@@ -383,6 +390,7 @@ class World:
         for entry in peer.dir.iterdir():
             if entry.name not in keep:
                 shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+        self.sync(peer)
 
     async def reinstall(self, peer):
         """A fresh folder, made by `murmuration id`, into which the player puts its old keys."""
@@ -442,8 +450,7 @@ class World:
 
     async def repair(self, peer):
         code, said = await self.cli("repair", "--data", peer.dir, "--json", check=False)
-        if peer.disk:  # The command is not watched.
-            peer.disk.take_as_durable()
+        self.sync(peer)
         self.write("disk", what="repair", peer=peer.name, code=code, said=said)
 
     # What the world owes.
