@@ -1,7 +1,7 @@
 //! Peers that are far behind leap to the newest snapshot, and fetch what lies between afterwards.
 
 use murmuration_core::wire::{Frame, Message, Object};
-use murmuration_core::{CheckpointId, Event, Gap, Phase, Position, Post, Record, Round};
+use murmuration_core::{CheckpointId, Event, Gap, KeyFate, Phase, Position, Post, Record, Round};
 
 use crate::old_tickets::issue_ticket;
 use crate::snapshots::snapshot;
@@ -199,6 +199,38 @@ fn a_member_that_returns_leaps_only_if_it_has_a_game_and_never_to_a_young_checkp
         let lost = Gap::Lost { after: Position(0), through: old.position };
         assert_eq!(village.houses[3].gaps, Vec::from_iter(has_game.then_some(lost)));
         assert_eq!(village.phase(3), Phase::Live);
+    }
+}
+
+/// The ledger has forgotten its first keys, which only its own log has. With an old log it must replay for them.
+#[test]
+fn a_member_that_has_used_keys_leaps_if_its_log_has_them() {
+    for is_intact in [true, false] {
+        let mut village = Village::of(4).listing(&[0]);
+        let backup = village.houses[3].disk.clone();
+        let keys = ["first", "second", "third"];
+        for key in keys {
+            village.with(3, |it, now| it.broadcast(now, key.into(), Some(key.as_ref()))).unwrap();
+            village.run(8.0);
+        }
+        village.kill(3);
+        village.run(110.0);
+        village.fill(70);
+        village.run(10.0);
+        let state = snapshot(village.houses[0].events.len() as u64, "true", 10);
+        village.offer(0..3, &state);
+        village.run(10.0);
+        if !is_intact {
+            village.houses[3].disk = backup;
+        }
+        village.start(3, 0);
+        village.with(3, |peer, _| peer.allow_leaps(true));
+        village.settle();
+        assert_eq!(village.houses[3].gaps.len(), usize::from(is_intact));
+        for key in keys {
+            let fate = village.with(3, |peer, _| peer.look_up(key.as_ref(), Position(0)));
+            assert!(matches!(fate, KeyFate::Delivered(_)), "{key}: {fate:?}");
+        }
     }
 }
 

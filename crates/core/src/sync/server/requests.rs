@@ -158,7 +158,7 @@ impl Server {
                 }
             }
             Message::AskLeap(least, most) => {
-                let start = bootstrap::leap(ledger, to, (least.max(self.oldest_checkpoint), most));
+                let start = bootstrap::leap(ledger, to, (least, most), self.oldest_checkpoint);
                 // The founding's says that there is none, so the asker need not wait.
                 let start = start.or_else(|| ledger.checkpoints().next());
                 net.send_messages(
