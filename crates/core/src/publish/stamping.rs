@@ -266,7 +266,9 @@ impl Publishing {
         let overdue = replica.window().rounds().filter(is_overdue);
         let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
         let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
-        if replica.ledger().head < replica.held_through() && replica.fell_behind().is_none() {
+        if replica.fell_behind().is_some() {
+            self.admission.on_falling_behind();
+        } else if replica.ledger().head < replica.held_through() {
             self.admission.on_hold(&cx.net, replica.ledger());
         }
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
