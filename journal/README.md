@@ -880,3 +880,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
 - [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits
 - [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
+- [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
