@@ -7,16 +7,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::Slot;
 use crate::hub_lot::HubLot;
-use crate::params::{self, MAX_SEATS};
+use crate::params::{self, MAX_SEATS, SHIFTS};
 use crate::roster::{Member, Roster};
 use crate::signed_last::KeySums;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::types::{
+    Hash, LedgerVersion, Malformed, OwnVotes, PeerId, Round, Scheme, VoteKey, VoteSecret,
+};
 use crate::vote::{Memory, Step, Thresholds, Turnout};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Council {
     /// The lot that ranked its members.
     pub seed: Hash,
@@ -26,14 +28,22 @@ pub struct Council {
     rollbacks: u8,
     /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
     hubs: Vec<u16>,
-    /// How many of them are hubs. Each other crew is as large.
-    crew_size: usize,
+    /// How many of them are hubs, in all [shifts](Self::shifts).
+    hub_count: usize,
+    /// Whose hubs this copy of the council names.
+    #[serde(skip)]
+    shift: usize,
+    /// The first shift's copy has the second's, if there is one.
+    #[serde(skip)]
+    second_shift: Option<Arc<Council>>,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
-
+    /// The same for the other shift.
+    #[serde(skip)]
+    off_duty: Vec<PeerId>,
     /// The members from which the trees grow, in the order of their keys.
     feeders: Vec<PeerId>,
 }
@@ -72,16 +82,17 @@ impl Council {
         let relays = hubs[..dialled].iter().map(|&it| member(it));
         let relays = relays.filter(|it| it.contact.relay.is_some()).map(Member::is_strong);
         let mut crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+        let strong = hubs.partition_point(|&seat| member(seat).is_strong());
         if hub_lot.has_begun() && slots.len() > params::ALL_COLLECT {
-            let strong = hubs.partition_point(|&seat| member(seat).is_strong());
             crew_size = params::hubs_beside_feeders(crew_size, strong, roster.listed());
         }
+        let hub_count = crew_size * params::shifts(version, slots.len(), strong, roster.listed());
 
-        let (members, hub_ids, feeders) = Default::default();
         let mut council =
-            Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
+            Self { seed, slots, liars, rollbacks, hubs, hub_count, ..Self::default() };
         council.index(roster).expect("a council has members, who have vote keys");
         council.feeders = council.choose_feeders(roster, params::feeders(version, crew_size));
+        council.index_shifts();
         council
     }
 
@@ -98,7 +109,8 @@ impl Council {
         let fit =
             members.filter(|it| it.is_strong() && it.until.is_none() && it.suspected.is_none());
         let mut lots = Vec::from_iter(
-            fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
+            fit.map(|it| (it.lot(), it.contact.id))
+                .filter(|&(_, id)| !self.is_hub(id) && !self.is_off_duty(id)),
         );
         lots.sort_unstable();
         let mut feeders = Vec::from_iter(lots.into_iter().take(count).map(|(_, id)| id));
@@ -115,9 +127,10 @@ impl Council {
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
         let has_hubs = self.hubs.len() == self.len()
-            && (1..=self.len()).contains(&self.crew_size)
+            && (1..=self.len()).contains(&self.hub_count)
+            && (1..=SHIFTS).any(|shifts| shifts * self.crew_size() == self.hub_count)
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
-        let most_feeders = params::feeders(LedgerVersion::NEWEST, self.crew_size.min(MAX_SEATS));
+        let most_feeders = params::feeders(LedgerVersion::NEWEST, self.crew_size().min(MAX_SEATS));
         let has_feeders = self.feeders.len() <= most_feeders && self.feeders.is_sorted();
         if !is_sorted
             || !has_hubs
@@ -127,10 +140,39 @@ impl Council {
         {
             return Err(Malformed);
         }
-        self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
-        self.hub_ids.sort_unstable();
-
+        self.index_shifts();
         Ok(())
+    }
+
+    fn index_shifts(&mut self) {
+        self.second_shift = None;
+        self.second_shift = (self.shift == 0 && self.hub_count > self.crew_size()).then(|| {
+            let mut second = Self { shift: 1, ..self.clone() };
+            second.index_shifts();
+            Arc::new(second)
+        });
+        let ids = |shift| {
+            let seats = self.hubs[..self.hub_count].chunks(self.crew_size()).nth(shift);
+            let mut ids = Vec::from_iter(seats.into_iter().flatten().map(|&seat| self.id(seat)));
+            ids.sort_unstable();
+            ids
+        };
+        [self.hub_ids, self.off_duty] = [self.shift, 1 - self.shift].map(ids);
+    }
+
+    /// The copies of this council whose hubs take the rounds in turn, beginning with itself. They differ in nothing else.
+    pub fn shifts(&self) -> impl Iterator<Item = &Self> + Clone {
+        std::iter::once(self).chain(self.second_shift.as_deref())
+    }
+
+    /// Which of those it is.
+    pub fn shift(&self) -> usize {
+        self.shift
+    }
+
+    /// How many seats a shift of hubs has, and each other crew.
+    fn crew_size(&self) -> usize {
+        self.hub_count.min(params::hubs(self.len()))
     }
 
     #[expect(clippy::len_without_is_empty, reason = "a council always has a seat")]
@@ -158,17 +200,18 @@ impl Council {
 
     /// The seats that add up the others' votes. In a small council that is every seat, or all that can be dialled.
     pub fn hubs(&self) -> &[u16] {
-        &self.hubs[..self.crew_size]
+        &self.hubs[self.shift * self.crew_size()..][..self.crew_size()]
     }
 
     /// Whether there are fewer than three hubs, because no more seats can be dialled.
     pub fn has_few_hubs(&self) -> bool {
-        self.crew_size < self.len().min(3)
+        self.hub_count < self.len().min(3)
     }
 
-    /// The crews that can add up votes, in turn. The first is the hubs.
+    /// The crews that can add up votes, in turn. The first is the hubs, and the other shift is none of them.
     pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
-        self.hubs.chunks_exact(self.crew_size)
+        let others = self.hubs[self.hub_count - self.crew_size()..].chunks_exact(self.crew_size());
+        others.enumerate().map(|(place, crew)| if place == 0 { self.hubs() } else { crew })
     }
 
     pub fn feeders(&self) -> impl ExactSizeIterator<Item = PeerId> {
@@ -196,6 +239,11 @@ impl Council {
 
     pub fn is_hub(&self, member: PeerId) -> bool {
         self.hub_ids.binary_search(&member).is_ok()
+    }
+
+    /// Whether a member is a hub of the other shift.
+    pub fn is_off_duty(&self, member: PeerId) -> bool {
+        self.off_duty.binary_search(&member).is_ok()
     }
 
     pub fn seat_of(&self, member: PeerId) -> Option<u16> {
@@ -236,9 +284,22 @@ pub struct Term {
     /// The version of the ledger in its rounds. A ledger works this out, and does not store it.
     #[serde(skip)]
     pub version: LedgerVersion,
+    /// The same term with its council's second shift.
+    #[serde(skip)]
+    second_shift: Option<Box<Term>>,
 }
 
 impl Term {
+    pub fn new(anchor: Anchor, council: Arc<Council>, version: LedgerVersion) -> Self {
+        let second = council.second_shift.clone().map(|it| Self::new(anchor, it, version).into());
+        Self { anchor, council, version, second_shift: second }
+    }
+
+    /// This term, with the hubs whose turn it is in a round.
+    pub(crate) fn at(&self, round: Round) -> &Self {
+        self.second_shift.as_deref().filter(|_| params::shift_of(round) == 1).unwrap_or(self)
+    }
+
     /// Whether a fast proof can seal its rounds.
     pub fn has_fast_proofs(&self) -> bool {
         self.version >= LedgerVersion::V3

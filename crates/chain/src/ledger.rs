@@ -45,7 +45,7 @@ use crate::roster::{FalseKey, Member, Roster};
 use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
-use crate::sum::Anchor;
+use crate::sum::{Anchor, Statement};
 use crate::tempo::{Tempo, Wishes};
 use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
@@ -164,7 +164,8 @@ impl Ledger {
 
     fn index_versions(&mut self) {
         for (term, ahead) in self.terms.iter_mut().zip([1, 1 + WINDOW]) {
-            term.version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+            let version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+            *term = Term::new(term.anchor, term.council.clone(), version);
         }
     }
 
@@ -250,6 +251,20 @@ impl Ledger {
 
     /// The term of a round in `head + 1 ..= head + WINDOW`.
     pub fn term(&self, round: Round) -> &Term {
+        self.whole_term(round).at(round)
+    }
+
+    /// The term of a vote whose first round is open. Its hubs are those that drafted the last.
+    pub fn term_of(&self, vote: &Statement) -> &Term {
+        self.whole_term(vote.round).at(vote.last_round())
+    }
+
+    /// The [shifts](Council::shifts) of an open round's council, whichever's turn it is.
+    pub fn shifts_in(&self, round: Round) -> impl Iterator<Item = &Council> {
+        self.whole_term(round).council.shifts()
+    }
+
+    fn whole_term(&self, round: Round) -> &Term {
         assert!(self.head < round && round <= self.head + WINDOW, "only open rounds have terms");
         &self.terms[usize::from((round.0 - 1) / WINDOW > self.head.0 / WINDOW)]
     }
@@ -305,6 +320,11 @@ impl Ledger {
     /// The councils that are fixed, in the order in which they sit.
     pub fn councils(&self) -> impl Iterator<Item = &Arc<Council>> + Clone {
         self.terms.iter().map(|term| &term.council).chain(&self.succession.successors)
+    }
+
+    /// Each of those once for each of its [shifts](Council::shifts).
+    pub fn shifts(&self) -> impl Iterator<Item = &Council> + Clone {
+        self.councils().flat_map(|it| it.shifts())
     }
 
     /// The end of a term, after which only the council that sits has sealed rounds.
@@ -497,7 +517,7 @@ impl Ledger {
         small_councils.on_council((self.head, &self.chain), (&council, is_new), &self.roster);
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
-        self.terms[1] = Term { anchor, council, version: self.version() };
+        self.terms[1] = Term::new(anchor, council, self.version());
         self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
         self.versions.end_term(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{CouncilSettings, LedgerVersion};
+use crate::types::{CouncilSettings, LedgerVersion, Round};
 
 /// How many rounds can be open at once. About ten usually are.
 pub const WINDOW: u64 = 32;
@@ -149,6 +149,11 @@ pub const ALL_COLLECT: usize = 64;
 const ALL_COLLECT_BEHIND_NAT: [usize; 2] = [6, 16];
 /// A hub on a home line serves about this many seats.
 const SEATS_PER_HOME_HUB: usize = 24;
+/// A hub that serves more members than this takes a third of a core, so two shifts then take the rounds in turn (journal 6000).
+const MEMBERS_PER_HUB: usize = 24;
+pub const SHIFTS: usize = 2;
+/// A shift has this many rounds running, so a world that skips every second round still uses both.
+pub const TURN_ROUNDS: u64 = 2;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
 /// The trees have at least this many feeders. A region with a fourteenth of the peers then has one, nine times in ten.
@@ -227,6 +232,19 @@ pub fn hubs_beside_feeders(hubs: usize, strong: usize, members: usize) -> usize 
     let spared = strong - strong.div_ceil(3);
     let are_enough = spared >= LEAST_HUBS.max(members.div_ceil(MEMBERS_PER_SCARCE_HUB));
     if are_enough { hubs.min(spared) } else { hubs }
+}
+
+/// In how many shifts the hubs of a council work, if so many of its `seats` are `strong`. A second halves each hub's work,
+/// and has every peer keep twice as many. It must leave a crew of standbys on strong lines.
+pub fn shifts(version: LedgerVersion, seats: usize, strong: usize, members: usize) -> usize {
+    let is_needed = members > MEMBERS_PER_HUB * hubs(seats);
+    let is_possible = version >= LedgerVersion::V3 && strong >= (SHIFTS + 1) * hubs(seats);
+    if is_needed && is_possible { SHIFTS } else { 1 }
+}
+
+/// Which shift has a round, if there are two.
+pub fn shift_of(round: Round) -> usize {
+    (round.0.div_ceil(TURN_ROUNDS) % SHIFTS as u64) as usize
 }
 
 /// How many feeders so many hubs serve. Each hub then sends them one and a half times the stream, and the largest

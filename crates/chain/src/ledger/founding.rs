@@ -38,7 +38,7 @@ impl Ledger {
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
         succession.version = version;
         let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed), version };
+        let term = Term::new(anchor, succession.draw(&roster, *seed), version);
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
         let mut ledger = Self {
@@ -103,6 +103,7 @@ impl Ledger {
         (0..).zip(lines).for_each(|(slot, line)| roster.set_line(Slot(slot), line));
         let council = self.succession.draw(roster, self.chain);
         self.terms.iter_mut().for_each(|term| term.council = council.clone());
+        self.index_versions();
         self.base = self.fingerprint();
         self
     }

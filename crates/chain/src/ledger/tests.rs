@@ -338,3 +338,27 @@ fn a_fast_proof_counts_from_the_first_term_of_version_3_and_needs_its_backers_an
     let stored = unpack::<Ledger>(&pack(&ledger)).unwrap().validated().unwrap();
     assert!(proves(&stored, stored.head + 1, 0, [37, 60]));
 }
+
+#[cfg(feature = "lab")]
+#[test]
+fn only_a_large_world_has_two_shifts_of_hubs_and_a_stored_ledger_has_the_same() {
+    let ledger =
+        |members| Ledger::of(members).with_lines((0..members).map(|_| crate::change::Line::Strong));
+    assert_eq!(ledger(2100).shifts_in(Round(1)).count(), 1);
+    let ledger = ledger(2300);
+    let stored = unpack::<Ledger>(&pack(&ledger)).unwrap().validated().unwrap();
+    let hubs = |it: &Ledger, round| BTreeSet::from_iter(it.term(Round(round)).council.hub_ids());
+    for round in 1..=WINDOW - 2 {
+        let (own, other) = (hubs(&ledger, round), hubs(&ledger, round + 2));
+        assert!(own.len() == 90 && other.len() == 90 && own.is_disjoint(&other));
+        assert_eq!(own, hubs(&stored, round));
+        let council = &stored.term(Round(round)).council;
+        let standbys = council.crews().skip(1).flatten().map(|&seat| council.id(seat));
+        assert!(council.has_ingress() && other.iter().all(|&id| council.is_off_duty(id)));
+        assert!(
+            standbys.chain(council.feeders()).all(|id| !own.contains(&id) && !other.contains(&id))
+        );
+    }
+    let shifts = |version, strong| crate::params::shifts(version, 2048, strong, 10_000);
+    assert_eq!([shifts(LedgerVersion::V2, 2048), shifts(LedgerVersion::V3, 269)], [1, 1]);
+}

@@ -130,7 +130,7 @@ impl Children {
     ) {
         self.is_feeder = ledger.is_feeder(me);
         self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * PEAK_FADE);
-        let is_hub = ledger.councils().any(|it| it.has_ingress() && it.is_hub(me));
+        let is_hub = ledger.shifts().any(|it| it.has_ingress() && it.is_hub(me));
         // What a hub does not push to a peer with random ports, it or another carries there as a relay, at a higher cost.
         let is_last_resort = is_hub && !self.is_feeder;
         let streams = if is_behind || net.is_leaf || is_starved(net) {

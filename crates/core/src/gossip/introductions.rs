@@ -82,7 +82,7 @@ impl Introductions {
 fn is_above(ledger: &Ledger, id: PeerId, asker: PeerId) -> bool {
     tier(ledger, id) + 1 == tier(ledger, asker).max(2)
         && ledger.roster.find(id).is_some_and(|(_, it)| it.is_strong())
-        && !ledger.councils().any(|it| it.is_hub(id))
+        && !ledger.shifts().any(|it| it.is_hub(id))
 }
 
 /// Introduces a peer to some of this hub's subscribers.

@@ -60,7 +60,7 @@ impl Surge {
         }
         // One full round may be a clump, which is over by the time that anyone hears of it.
         let lasting = rate.min(2.0 * std::mem::replace(&mut self.latest, rate));
-        let council = &ledger.term(ledger.head + 1).council;
+        let council = ledger.councils().next().expect("one sits");
         if council.is_feeder(me) && lasting > (GROWTH * self.peak).max(LEAST_LOAD * most) {
             for hub in council.hub_ids() {
                 net.send_message(hub, None, Message::Surge(pack_rate(lasting)));
@@ -77,7 +77,7 @@ impl Surge {
         from: PeerId,
         mut rate: u8,
     ) {
-        let council = &ledger.term(ledger.head + 1).council;
+        let council = ledger.councils().next().expect("one sits");
         let is_hub = council.is_hub(hubs.me);
         if is_hub && council.is_feeder(from) {
             self.told.insert(from, (net.now, rate));

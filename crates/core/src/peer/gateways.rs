@@ -35,7 +35,8 @@ impl Peer {
 
     /// Whether every round waits for this peer's uplink, so that clients had better use another gateway.
     pub fn is_hub(&self) -> bool {
-        self.replica.as_ref().is_some_and(|it| it.is_hub(self.cx.me, it.ledger().head + 1))
+        let sitting = self.ledger().and_then(|it| it.councils().next());
+        sitting.is_some_and(|it| it.has_ingress() && it.shifts().any(|it| it.is_hub(self.cx.me)))
     }
 
     /// The bytes of a page of handovers, from the trustees of a round toward those who sit.

@@ -300,7 +300,13 @@ impl Peer {
     /// Whether it is one of the next round's collectors.
     pub fn collects(&self) -> bool {
         let council = self.replica.as_ref().and_then(|replica| replica.ledger().councils().next());
-        council.is_some_and(|it| it.is_hub(self.cx.me))
+        council.is_some_and(|it| it.shifts().any(|it| it.is_hub(self.cx.me)))
+    }
+
+    /// Whether it is a hub of the second shift.
+    pub fn is_in_second_shift(&self) -> bool {
+        let council = self.replica.as_ref().and_then(|replica| replica.ledger().councils().next());
+        council.is_some_and(|it| it.is_off_duty(self.cx.me))
     }
 
     /// Whether hubs draft the next round.

@@ -22,7 +22,9 @@ impl Peer {
         let (open, net, me) = (replica.window().next(), &self.cx.net, self.cx.me);
         let council = &replica.ledger().term(open.round).council;
         let role = match open.seat {
-            Some(_) if council.is_large() && council.is_hub(me) => Role::Hub,
+            Some(_) if council.is_large() && (council.is_hub(me) || council.is_off_duty(me)) => {
+                Role::Hub
+            }
             _ if council.is_feeder(me) => Role::Feeder,
             Some(_) => Role::Seat,
             None => Role::Member,

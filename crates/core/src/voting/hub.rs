@@ -1,10 +1,12 @@
 //! A hub's work before the vote: admitting parcels, reporting them, and drafting each round.
 
 use super::Voting;
+use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, ParcelSet};
 use crate::context::{Context, REPLY_COST};
 use crate::council::seat::Seat;
+use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
@@ -30,7 +32,7 @@ impl Voting {
     pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
-        if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
+        if !ledger.shifts().any(|it| it.is_large() && it.is_hub(cx.me)) {
             self.resigned_until = net.now;
         } else if net.budget.turns(2) > net.duration(timeouts::HUB_TOO_SLOW) && net.most_have_time()
         {
@@ -53,10 +55,11 @@ impl Voting {
         let is_silent =
             self.awaits_in_vain(cx, replica, has_submitted) || self.is_left_behind(cx, replica);
         let (_, clock, window) = replica.split();
+        let awaited = window.next_awaited().unwrap_or(window.next()).round;
         if is_silent
             && !net.budget.is_sluggish()
             && !net.is_swamped()
-            && self.exchange.hubs.on_silence()
+            && self.exchange.hubs.on_silence(awaited)
         {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
@@ -86,7 +89,8 @@ impl Voting {
             || (open.seat.is_none() && has_submitted(open.round));
         let voted = cx.timing.stable_age + least * u32::from(!is_drafted);
         let is_overtaken = self.latest_certified[1] >= open.round;
-        let heard = if is_overtaken { self.certified } else { self.answered };
+        let answers = self.answers[self.hubs().shift_of(open.round)];
+        let heard = if is_overtaken { answers.certified } else { answers.answered };
         let since = open.ended.map_or(net.now, |end| heard.max(end + voted));
         net.now.since(since) > cx.timing.patience.max(least)
     }
@@ -95,7 +99,8 @@ impl Voting {
     /// would otherwise keep this peer from seeing that its parcels are still swallowed.
     fn is_left_behind(&self, cx: &Context, replica: &Replica) -> bool {
         let (net, window) = (&cx.net, replica.window());
-        if net.now.since(self.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
+        let answers = self.answers[self.hubs().shift_of(window.next().round)];
+        if net.now.since(answers.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
             || !window.next().joins_votes()
         {
             return false;
@@ -223,14 +228,26 @@ impl Voting {
         }
         // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
         let mut is_held = false;
-        let (mut empty_rounds, mut lulls) = (0, Vec::new());
+        let (mut empty_rounds, mut lulls, mut is_untold) = (0, Vec::new(), false);
+        let tell_seats = |net: &mut Net, council: &Council, parts: &[DraftPart]| {
+            for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
+                net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
+            }
+        };
         for open in window.touched_mut() {
             let lull = DraftPart::of_empty_rounds(open.round, empty_rounds);
             empty_rounds = if open.admissions.is_empty() { empty_rounds + 1 } else { 0 };
+            let council = &ledger.term(open.round).council;
+            if !council.is_off_duty(cx.me) {
+                is_untold = empty_rounds > 0 && !open.draft.is_empty && council.is_hub(cx.me);
+            } else if open.draft.digest().is_some() && std::mem::take(&mut is_untold) {
+                // Its empty rounds ride with this one, whose hubs know nothing of them.
+                tell_seats(net, council, lull.as_slice());
+                lulls.extend(lull.clone());
+            }
             if !open.admissions.is_pending() {
                 continue;
             }
-            let council = &ledger.term(open.round).council;
             let cutoff = open.cutoff(net, clock);
             // Parcels wait for company only where packets are dear.
             if net.now >= cutoff || !net.budget.is_sluggish() || open.admissions.sharing.is_full() {
@@ -269,16 +286,15 @@ impl Voting {
             let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
                 let lull = lull.filter(|_| !parts.is_empty());
-                for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
-                    let parts = lull.iter().chain(&parts).cloned();
-                    net.send_messages(seat, None, parts.map(Message::Draft));
-                }
+                tell_seats(net, council, &[lull.as_slice(), &parts].concat());
                 lulls.extend(lull);
                 open.timeline.mark(Stage::Draft, net.now);
                 parts.into_iter().for_each(|part| open.draft.add(part));
             }
         }
-        for open in window.touched_mut() {
+        for open in
+            window.touched_mut().filter(|it| !ledger.term(it.round).council.is_off_duty(cx.me))
+        {
             open.draft.is_empty |= lulls.iter().any(|it| it.empty_rounds().contains(&open.round));
         }
     }

@@ -17,7 +17,7 @@ use crate::replica::Replica;
 use crate::stages::Stage;
 use crate::store::record::Votes;
 use crate::timeouts;
-use crate::types::Round;
+use crate::types::{Round, Time};
 use crate::vote::{Memory, Step};
 
 /// A seat is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
@@ -52,8 +52,8 @@ impl Voting {
         let net = &mut cx.net;
         let secret = cx.identity.vote_secret();
         let mut votes = Vec::new();
-        let is_silent =
-            net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        let certified = self.answers.iter().map(|it| it.certified).fold(Time(0), Time::max);
+        let is_silent = net.now.since(certified) > net.time_to_seal().max(2 * cx.timing.patience);
         // A hub that has fallen silent has no queue, and will tell of no split.
         let may_queue =
             net.has_hubs && (net.budget.is_sluggish() || !self.exchange.hubs.are_falling_silent());
@@ -75,7 +75,7 @@ impl Voting {
             let step = usize::from(seat.voter().has_precommitted());
             let is_queued = may_queue
                 && self.latest_certified[step] <= round
-                && net.now.since(self.certified) < patience;
+                && net.now.since(certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.budget.is_sluggish())];
             let patience = if is_queued { patience * times } else { patience };
             let must_wait = net.has_hubs && overdue >= MOST_OVERDUE && !is_sealed;

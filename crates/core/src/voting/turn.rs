@@ -11,7 +11,7 @@ use crate::net::pacer::ANSWER_BACKLOG;
 use crate::order::ballot;
 use crate::order::round::{Circumstances, OpenRound};
 use crate::order::window::Window;
-use crate::params::FOLLOW_ROUNDS;
+use crate::params::{FOLLOW_ROUNDS, SHIFTS};
 use crate::replica::Replica;
 use crate::restart::Restart;
 use crate::spread::Spread;
@@ -35,8 +35,8 @@ struct Outlook {
     /// Peers may differ on who is barred.
     unsettled: bool,
     trusts_hubs: bool,
-    /// The rounds whose drafts may yet come, and how long after its end one is waited for.
-    undrafted: RangeInclusive<Round>,
+    /// For each shift, the rounds whose drafts may yet come, and how long after its end one is waited for.
+    undrafted: [RangeInclusive<Round>; SHIFTS],
     draft_wait: Duration,
 }
 
@@ -149,7 +149,7 @@ impl Voting {
         {
             cx.progress.excuse(net.now);
         }
-        let last = |is_it: fn(&OpenRound) -> bool| {
+        let last = |is_it: &dyn Fn(&OpenRound) -> bool| {
             window.touched().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
         };
         // Nothing is due in the rounds to come, unless something is known of them.
@@ -161,7 +161,7 @@ impl Voting {
         let hubs = &self.exchange.hubs;
         Outlook {
             current,
-            last_active: last(is_known).max(current + net.budget.stride() + 1).min(window.last()),
+            last_active: last(&is_known).max(current + net.budget.stride() + 1).min(window.last()),
             first: window.next_awaited().map_or(ledger.head + 1, |it| it.round),
             passed: match abstains {
                 true => window.last(),
@@ -171,8 +171,12 @@ impl Voting {
             relies_on_replay,
             unsettled,
             trusts_hubs: !hubs.are_failing(),
-            // Drafts come in order, so one is lost, or its round was empty, if a later one has come.
-            undrafted: last(|it| it.draft.digest().is_some()) + 1..=last(OpenRound::has_substance),
+            // A hub's drafts come in order, so one is lost, or its round was empty, if a later one has come.
+            undrafted: std::array::from_fn(|shift| {
+                let drafted =
+                    last(&|it| it.draft.digest().is_some() && hubs.shift_of(it.round) == shift);
+                drafted + 1..=last(&OpenRound::has_substance)
+            }),
             draft_wait: stable_age + for_reports * u32::from(!hubs.are_falling_silent()),
         }
     }
@@ -192,7 +196,7 @@ impl Voting {
             awaits_draft: outlook.trusts_hubs
                 && duty != Duty::Quiet
                 && council.has_ingress()
-                && outlook.undrafted.contains(&round)
+                && outlook.undrafted[self.hubs().shift_of(round)].contains(&round)
                 && open.ended.is_some_and(|end| cx.net.now < end + outlook.draft_wait),
         };
         let leading = || self.exchange.front_runner(council, round);
