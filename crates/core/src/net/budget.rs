@@ -17,7 +17,7 @@ pub(crate) use self::interval::LONGEST_STRIDE;
 use self::interval::{Interval, Pace};
 use self::slack::Slack;
 pub(crate) use self::slack::unpack_delay;
-use crate::params::{JOIN_US, QUIET_BATCH};
+use crate::params::JOIN_US;
 use crate::types::{Round, World};
 
 /// Shorter rounds count as this long, since a machine's waits do not shrink with them.
@@ -149,9 +149,10 @@ impl Budget {
         self.is_world_slow() && self.interval.mean_stride() >= LONGEST_STRIDE as f64
     }
 
-    /// Whether it is slow, or needs to skip a quarter of the rounds. It then has no time for work that may only make a round quicker.
+    /// Whether the world is slow, or skips over half of the rounds. It then has no time for work that may only make a round quicker.
+    /// This peer's own need is no guide, since a hub waits for its own work even on an idle machine (journal 6000).
     pub fn is_crowded(&self) -> bool {
-        self.is_world_slow() || self.interval.needed() >= QUIET_BATCH as f64 / 4.0
+        self.is_world_slow() || self.interval.mean_stride() > 2.0
     }
 
     /// By how much this peer's hops are slower than the usual voter's.

@@ -86,7 +86,7 @@ fn a_calm_world_signs_no_precommit_and_one_without_a_fifth_of_its_seats_holds_no
     village.assert_one_world(0..SIZE);
 }
 
-/// A fifth of the seats are late once, in a world whose heartbeats ask to skip half of the rounds.
+/// A fifth of the seats are late once, in a world whose heartbeats ask to skip over half of the rounds.
 #[test]
 fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
     let (mut village, _, others) = town(LedgerVersion::NEWEST);
@@ -94,7 +94,7 @@ fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
         let votes = Rc::new(RefCell::new(BTreeSet::new()));
         let (noted, late) = (votes.clone(), late.to_vec());
         village.forger = Some(Box::new(move |from, _, frame| match frame {
-            Frame::Heartbeat(heartbeat) => heartbeat.skips = 128,
+            Frame::Heartbeat(heartbeat) => heartbeat.skips = 160,
             Frame::Message(Message::Vote { .. }) if late.contains(&from) => *frame = LOST,
             Frame::Message(Message::Vote { vote, .. }) => {
                 noted.borrow_mut().insert((vote.statement.step, memory_of(vote)));
