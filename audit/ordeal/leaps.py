@@ -6,10 +6,12 @@ from typing import Any
 
 from checks import direct, promise, read_by
 from facts import Facts, has_position
-from modules import Table
+from modules import Exporter, Table
+from packages import build
 from plants import insert, plant, wrong_answer
 from power import reboots_lose_writes
-from trials import bulk, harry, keep_calls_open, kill_unawares, start_all, trial, without
+from sessions import Player, game_flags
+from trials import bulk, busy_world, harry, keep_calls_open, kill_unawares, start_all, trial, without
 from visitors import Row
 from world import RECOVERY_S, Misfire, World
 
@@ -108,6 +110,45 @@ async def leaping_members(w: World) -> None:
     await owe_history(w, table, away, leaps)
 
 
+async def sleep_and_leap(w: World, peers: list[Any], sleeper: Player, env: dict[str, str]) -> None:
+    """A program dies deaf, with moves whose turns it has not seen. It comes back to an old world, and crashes again."""
+    await sleeper.start(w, env)
+    await sleep(15)
+    await w.cut([sleeper], deaf=True)
+    await sleep(0.7)
+    await gather(w.kill(sleeper), sleeper.listening, w.heal())
+    await grow_old(w, peers)
+    await sleeper.start(w, env)
+    await w.require("it leaps", (sleeper.dir / "log/past").exists)
+    for _ in range(3):
+        await sleep(w.dice.choice([0.1, 1, 4]) * w.dice.random())
+        await sleeper.crash(w, env, 0, has_backup=False)
+    await sleep(20)
+
+
+async def leaping_session(w: World) -> None:
+    """A game on a session leaps over the turns of its own last moves, while another plays on."""
+    _, env = await build(w)
+    peers = await busy_world(w, 5, *await game_flags(w), rate=5, snapshot_every=0, round_ms=ROUND_MS)
+    sleeper, other = Player(w, 50), Player(w, 51)
+    await other.start(w, env)
+    await sleep_and_leap(w, peers, sleeper, env)
+    await gather(*(it.retire(w, w.now() - 20) for it in (sleeper, other)))
+
+
+async def leaping_exporter(w: World) -> None:
+    """An exporter on a session leaps, and must still get all news after its cursor."""
+    (_, env), table = await build(w), Table(w)
+    peers = await table.open(5, round_ms=ROUND_MS)
+    exporter = Exporter(w, 50)
+    exporter.table = table
+    await sleep_and_leap(w, peers, exporter, env)
+    count = table.told["roamer"]
+    is_told = await w.until(lambda: table.told.get(exporter.name, 0) >= count, RECOVERY_S)
+    w.expect("P69", "the exporter has had the news that its peer skipped", is_told)
+    await exporter.retire(w, w.now() - 20)
+
+
 def leapers_readings(f: Facts) -> list[Row]:
     leapers = {peer for it in f["leapers"] for peer in it["peers"]}
     return [it for it in f["reading"] if it["peer"] in leapers]
@@ -129,6 +170,8 @@ def a_leap_leaves_a_gap(f: Facts, rows: list[Row]) -> None:
 
 trial(cores=2, seconds=200)(leaping_newcomers)
 trial(cores=2, seconds=200)(leaping_members)
+trial(cores=2, seconds=200)(leaping_session)
+trial(cores=2, seconds=200)(leaping_exporter)
 promise(69, "a leap takes nothing from a reader")(leaps_lose_nothing)
 plant("P69")(a_leap_leaves_a_gap)
 wrong_answer("P69")

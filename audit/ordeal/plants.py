@@ -129,8 +129,8 @@ def slow_delivery(f, rows):
 
 @plant("P7")
 def restart_forgets(f, rows):
-    is_second = lambda it: it["run"] == 2 and it["position"] > 10 and not f.disk_faults(it["peer"])
-    status = next(filter(is_second, f["status"]))
+    is_apt = lambda it: it["run"] == 1 and it["position"] > 10 and not f.disk_faults(it["peer"])
+    status = next(it for it in f["status"] if is_apt(it) and f.statuses[it["peer"]][-1]["run"] > 1)
     first(f.statuses[status["peer"]], run=2)["position"] = 1
 
 

@@ -69,6 +69,10 @@ class Player(Peer):
             else:
                 await self.crash(w, env, away, has_backup=kind == "restore")
             await asyncio.sleep(dice.choice([0.5, 2, 6]))
+        await self.retire(w, end)
+
+    async def retire(self, w: World, end: float) -> None:
+        """Makes no more moves, and stops once all are settled. Its faults were over at `end`."""
         self.may_exit = True
         self.process.stdin.write(b"\n")
         await w.until(lambda: self.is_done, RECOVERY_S)
