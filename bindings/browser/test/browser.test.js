@@ -3,7 +3,7 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, it } from "node:test";
 
 import * as node from "../../node/dist/src/index.js";
-import { endAll, moduleOf, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
+import { ask, endAll, moduleOf, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
 
 /** Joins, and keeps each event as a member would print it. */
 async function follow(page, link, options = {}) {
@@ -108,6 +108,20 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       host.close();
       await host.peer.stop();
     }
+  });
+
+  it("a page opens chests that bare daemons deal, and computes the same loot", async () => {
+    const [host] = await world([["--game", moduleOf("chests")], [], []]);
+    await until(async () => (await host.status()).game?.state === "ready");
+    const page = await chromium.tab();
+    const loot = await page.evaluate(async (link) => {
+      const game = new m.Session(await m.Client.join(link));
+      for (let chest = 0; chest < 5; chest++) await game.play("open", chest).then(() => game.until(() => game.state.loot[chest]));
+      return JSON.parse(JSON.stringify(game.state.loot));
+    }, host.printed.link);
+    await until(async () => (await ask(host, "state?path=loot/4")).value);
+    assert.deepEqual((await ask(host, "state?path=loot")).value, loot);
+    assert.equal(new Set(Object.values(loot).map((it) => it[0])).size, 5);
   });
 
   it("a page plays one topic of a game from its section, even one that was saved during a showdown", async () => {

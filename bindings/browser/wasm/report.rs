@@ -40,7 +40,7 @@ impl From<NotTaken> for Problem {
             Refused::NotLive(_) | Refused::Leaving => "stopped",
             Refused::Client(Void::Unsupported | Void::ReadOnly) => "read_only",
             Refused::Client(Void::Barred(_)) => "barred",
-            Refused::Client(Void::Forged | Void::Member) => "bad_request",
+            Refused::Client(Void::Forged | Void::Member | Void::Reserved) => "bad_request",
             Refused::Busy { .. } | Refused::Client(_) => "busy",
         };
         Self { error, message: why.to_string() }

@@ -8,6 +8,8 @@ export default class Market extends Game {
   coins: Record<string, number> = {};
   land: Record<number, string> = {};
   forSale: Record<number, boolean> = {};
+  /** For each auction, who has paid a deposit. */
+  bidders: Record<string, string[]> = {};
 
   joined(ctx: Context): void {
     this.coins[ctx.account] ??= 100;
@@ -23,11 +25,19 @@ export default class Market extends Game {
   auction(ctx: Context, plot: number): void {
     if (this.land[plot] !== ctx.account || this.forSale[plot]) throw new Illegal("that plot is not yours to sell");
     this.forSale[plot] = true;
-    ctx.showdown({ name: String(plot), commitMs: 4000, revealMs: 4000 }, "close", plot);
+    ctx.showdown({ name: String(plot), commitMs: 4000, revealMs: 4000, deposit: true }, "close", plot);
     ctx.tell(`plot ${plot} is for sale`);
   }
 
+  committed(ctx: Context, plot: string): void {
+    if (this.coins[ctx.account] < 5) throw new Illegal("a bid takes a deposit of 5");
+    this.coins[ctx.account] -= 5;
+    (this.bidders[plot] ??= []).push(ctx.account);
+  }
+
   close(ctx: Context, plot: number): void {
+    for (const who of this.bidders[plot] ?? []) this.coins[ctx.revealed!.withheld.includes(who) ? this.land[plot] : who] += 5;
+    delete this.bidders[plot];
     delete this.forSale[plot];
     const bids = Object.entries(ctx.revealed!.values) as [string, number][];
     const sound = bids.filter(([who, bid]) => Number.isInteger(bid) && bid > 0 && bid <= this.coins[who]);

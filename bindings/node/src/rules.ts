@@ -7,7 +7,7 @@
 export class Illegal extends Error {}
 
 /**
- * A game's whole state, in its fields, and its rules. Each rule takes a `Context`. It has no clock, dice or files, and
+ * A game's whole state, in its fields, and its rules. Each rule takes a `Context`. It has no clock, `Math.random` or files, and
  * whatever it changes outside the state is forgotten when it ends. One that throws leaves the state as it was.
  */
 export class Game {
@@ -36,11 +36,11 @@ export class Game {
 
 export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game, "moves" | "topics">;
 
-/** The result of a showdown that the rules opened. */
+/** The result of a showdown or a draw. A draw has no `values`. */
 export interface Reveal {
   /** What each account committed to. Check it as you would a move. */
   values: Record<string, unknown>;
-  /** Those who committed and did not reveal. Make that no better than losing. */
+  /** Those who committed and did not reveal. Make that no better than losing. In a draw, the dealers whose silence made it start again. */
   withheld: string[];
   /** Random hex digits, unless nobody revealed. */
   seed: string | null;
@@ -57,12 +57,21 @@ export interface Context {
   /** The world's time in milliseconds. */
   readonly now: number;
   readonly position: number;
-  /** The result of a showdown, in the rule that ends it. */
+  /** The result of a showdown or a draw, in the rule that ends it. */
   readonly revealed: Reveal | null;
   /** Runs the game's method named `rule` after `ms` of world time. */
   after(ms: number, rule: string, ...args: unknown[]): void;
-  /** Takes sealed bids or dice through `Session.commit`, from anyone or from the `players` with some keys, and then runs `rule`. */
-  showdown(terms: { name: string; commitMs: number; revealMs: number; players?: string[] }, rule: string, ...args: unknown[]): void;
+  /** Runs `rule` about one delivery later, with a seed that the player can neither foresee nor choose. Take any price now. */
+  draw(rule: string, ...args: unknown[]): void;
+  /** The next random number, from 0 up to but not including 1. It throws unless a draw or a showdown has given this rule a seed. */
+  random(): number;
+  /** The next throw of a die, from 1 to `sides`. It needs a seed too. */
+  roll(sides: number): number;
+  /**
+   * Takes sealed bids through `Session.commit`, from anyone or from the `players` with some keys, and then runs `rule`.
+   * With `deposit`, the game's method `committed(ctx, name)` runs for each bid, which counts unless that throws.
+   */
+  showdown(terms: { name: string; commitMs: number; revealMs: number; players?: string[]; deposit?: boolean }, rule: string, ...args: unknown[]): void;
   /** Tells the player's screen what has happened, as news of the type "told". */
   tell(news: unknown): void;
 }

@@ -85,6 +85,11 @@ impl Pools {
         (1..=MOST_SHARES).contains(&self.shares) && (0..3).all(|it| self.spent[it] <= self.size(it))
     }
 
+    /// Among how many topics the world's rates are shared.
+    pub fn shares(&self) -> u64 {
+        self.shares
+    }
+
     pub fn fill(&mut self) {
         self.spent = [0; 3];
     }

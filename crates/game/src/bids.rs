@@ -1,7 +1,7 @@
 //! The showdowns that are open. Each is named by its timer's serial number, and has an entry for each stake, so an
 //! event costs the same however many have bid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use murmuration_chain::types::{Event, PeerId};
@@ -20,8 +20,10 @@ const MAX_RESULT_BYTES: u64 = 8 << 20;
 const PLAYER: &[u8] = b"p";
 const STAKE: &[u8] = b"s";
 const ACCOUNT: &[u8] = b"a";
+/// It has this entry if it takes deposits.
+const DEPOSIT: &[u8] = b"d";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Bids {
     serial: u64,
     pub id: [u8; 32],
@@ -119,30 +121,70 @@ impl Record {
         all.find(|it| now < it.terms.commit_by).ok_or_else(none)
     }
 
-    /// Counts a commitment or a key. Returns by how many bytes that lengthens results.
-    pub fn count(&mut self, event: &Event, time: Duration) -> u64 {
+    pub fn ask_for_deposits(&mut self, serial: u64) {
+        self.0.put(&part(serial, DEPOSIT, &[]), &[]);
+    }
+
+    /// The showdowns that an event is for, each with whether its author has yet to make a deposit there.
+    fn addressed_by(&self, event: &Event) -> Vec<(Bids, bool)> {
         let id = event.payload.strip_prefix(SHOWDOWN_PREFIX).and_then(|it| it.get(..32));
-        let (author, mut added) = (event.id.broadcaster, 0);
-        for mut bids in Vec::from_iter(id.iter().flat_map(|it| self.showdowns(it))) {
-            let known =
-                self.get::<(Stake, String)>(&part(bids.serial, STAKE, &author.0)).map(|it| it.1);
-            // The account comes three times, the key once, and the value both as JSON and in hexadecimal.
-            let bytes = if known.is_some() { 0 } else { 256 + 3 * event.payload.len() as u64 };
-            let account = known.clone().unwrap_or_else(|| self.account(author));
-            let is_barred = !bids.awaits(self, author, &account)
-                || bids.result_bytes + bytes > MAX_RESULT_BYTES;
-            if known.is_none() && is_barred {
-                continue;
-            }
-            let mut tally = bids.tally(self, author);
-            tally.add(author, time, &event.payload);
-            if let Some((_, stake)) = tally.into_stakes().next() {
-                self.put_stake(bids.serial, author, stake, account);
-                (bids.result_bytes, added) = (bids.result_bytes + bytes, added + bytes);
-                self.0.put(&bids.keys()[0], &pack(&bids));
-            }
+        let owes = |bids: Bids| {
+            let has = |kind, rest: &[u8]| self.0.get(&part(bids.serial, kind, rest)).is_some();
+            let owes = has(DEPOSIT, &[]) && !has(STAKE, &event.id.broadcaster.0);
+            (bids, owes)
+        };
+        id.iter().flat_map(|it| self.showdowns(it)).map(owes).collect()
+    }
+
+    /// Counts a key, or a commitment that needs no deposit. Returns by how many bytes that lengthens results.
+    pub fn count(&mut self, event: &Event, time: Duration) -> u64 {
+        let paid = self.addressed_by(event).into_iter().filter(|it| !it.1);
+        paid.map(|it| self.count_in(it.0, event, time)).sum()
+    }
+
+    /// The showdowns in which an event would count as a commitment, but for its deposit.
+    pub fn awaiting_deposit(&self, event: &Event, time: Duration) -> Vec<Bids> {
+        let owed = self.addressed_by(event).into_iter().filter(|it| it.1).map(|it| it.0);
+        owed.filter(|it| self.clone().count_in(it.clone(), event, time) > 0).collect()
+    }
+
+    /// A player's account has had its one commitment, which the rules have refused.
+    pub fn shut_out(&mut self, bids: &Bids, player: PeerId) {
+        self.0.put(&part(bids.serial, ACCOUNT, self.account(player).as_bytes()), &[]);
+    }
+
+    pub fn count_in(&mut self, mut bids: Bids, event: &Event, time: Duration) -> u64 {
+        let author = event.id.broadcaster;
+        let known =
+            self.get::<(Stake, String)>(&part(bids.serial, STAKE, &author.0)).map(|it| it.1);
+        // The account comes three times, the key once, and the value both as JSON and in hexadecimal.
+        let bytes = if known.is_some() { 0 } else { 256 + 3 * event.payload.len() as u64 };
+        let account = known.clone().unwrap_or_else(|| self.account(author));
+        let is_barred =
+            !bids.awaits(self, author, &account) || bids.result_bytes + bytes > MAX_RESULT_BYTES;
+        if known.is_none() && is_barred {
+            return 0;
         }
-        added
+        let mut tally = bids.tally(self, author);
+        tally.add(author, time, &event.payload);
+        let Some((_, stake)) = tally.into_stakes().next() else { return 0 };
+        self.put_stake(bids.serial, author, stake, account);
+        bids.result_bytes += bytes;
+        self.0.put(&bids.keys()[0], &pack(&bids));
+        bytes
+    }
+
+    /// The result of a draw, which has a showdown's form.
+    pub fn bare_result(&self, seed: [u8; 32], withheld: BTreeSet<PeerId>) -> Box<RawValue> {
+        let accounts = Vec::from_iter(withheld.into_iter().map(|it| (self.account(it), it)));
+        let result = Outcome {
+            values: BTreeMap::new(),
+            bytes: BTreeMap::new(),
+            withheld: accounts.iter().map(|it| &*it.0).collect(),
+            seed: Some(hex::encode(seed)),
+            keys: accounts.iter().map(|(account, key)| (&**account, hex::encode(key.0))).collect(),
+        };
+        to_raw_value(&result).expect("a result is plain data")
     }
 
     /// The result of a showdown, as its rule is told. One that has been closed has no bids and no seed.
@@ -195,7 +237,7 @@ struct Outcome<'a> {
     /// A value that is no JSON is null.
     values: BTreeMap<&'a str, Option<&'a RawValue>>,
     bytes: BTreeMap<&'a str, String>,
-    withheld: std::collections::BTreeSet<&'a str>,
+    withheld: BTreeSet<&'a str>,
     seed: Option<String>,
     keys: BTreeMap<&'a str, String>,
 }

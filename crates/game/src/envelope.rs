@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use murmuration_chain::types::{
-    AccountProof, Certificate, MAX_PAYLOAD_BYTES, Revocation, Signature,
+    AccountProof, Certificate, MAX_PAYLOAD_BYTES, MEMBERS_PREFIX, Revocation, Signature,
 };
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
@@ -71,7 +71,7 @@ pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> By
     bytes.into()
 }
 
-/// What any payload means, unless it is a showdown's. One with no envelope is a move as it stands, so that
+/// What any payload means, unless it is a showdown's or a dealer's. One with no envelope is a move as it stands, so that
 /// a client with no outbox can play.
 pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
     let wrapped = || {
@@ -86,8 +86,8 @@ pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
         let turn = Turn { number, follows, unsettled: number.checked_sub(open)? };
         Some((Some(turn).filter(|it| *it != Turn::ANY), body))
     };
-    let bare =
-        || (!payload.starts_with(SHOWDOWN_PREFIX)).then(|| (None, Body::Move(payload.clone())));
+    let is_bare = || !payload.starts_with(SHOWDOWN_PREFIX) && !payload.starts_with(MEMBERS_PREFIX);
+    let bare = || is_bare().then(|| (None, Body::Move(payload.clone())));
     wrapped().or_else(bare)
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_chain::topics::Sections;
-use murmuration_chain::types::{self, Offer, Position, Snapshot, Topic};
+use murmuration_chain::types::{self, MEMBERS_PREFIX, Offer, Position, Snapshot, Topic};
 use murmuration_client::{Delivery, Item};
 use murmuration_module::{Manifest, ModuleId, State, Store};
 use serde::{Deserialize, Serialize};
@@ -247,6 +247,16 @@ impl Game {
         Ok(true)
     }
 
+    /// Grants the wishes of a script, which has no dealers. Returns whether there were any.
+    pub fn pretend_to_draw(&mut self, stage: &mut Stage) -> Result<bool, Halt> {
+        let mut has_drawn = false;
+        for place in 0..self.replicas.len() {
+            has_drawn |= stage.on(&mut self.replicas[place], Replica::pretend_to_draw)?;
+            self.note_timers(place);
+        }
+        Ok(has_drawn)
+    }
+
     /// Call this when a replica's timers may have changed.
     fn note_timers(&mut self, place: usize) {
         let next = self.replicas[place].record.next_timer();
@@ -261,9 +271,9 @@ impl Game {
         if self.fire(stage, time_ms)? {
             return Ok(Progress::Fired);
         }
-        let (position, topic, payload) = match &item.delivery {
-            Delivery::Event(it) => (it.position, it.topic.as_ref(), &it.payload),
-            Delivery::Presence(it) => (it.position, None, &Bytes::new()),
+        let (position, timestamp, topic, payload) = match &item.delivery {
+            Delivery::Event(it) => (it.position, it.id.timestamp, it.topic.as_ref(), &it.payload),
+            Delivery::Presence(it) => (it.position, it.timestamp, None, &Bytes::new()),
             _ => return Ok(Progress::Applied { is_snapshot_due: false }),
         };
         let mut is_patched = false;
@@ -278,19 +288,26 @@ impl Game {
                 (&mut self.replicas[place], terms.filter(|it| it.base.is_none()));
             stage.library.get(replica.module())?;
             terms.map(|it| stage.library.judge(it.module())).transpose()?;
-            let timers_set = replica.head.timers_set;
+            let (timers_set, is_dealers) =
+                (replica.head.timers_set, payload.starts_with(MEMBERS_PREFIX));
             stage.on(replica, |it, stage| {
                 it.pass(position, time_ms, item.place.history);
                 match (&item.delivery, terms) {
-                    (_, Some(terms)) => it.activate(stage, terms),
-                    (Delivery::Event(event), _) => it.event(stage, event),
+                    (_, Some(terms)) => it.activate(stage, terms)?,
+                    (Delivery::Event(event), _) if is_dealers => it.dealers_event(stage, event)?,
+                    (Delivery::Event(event), _) => it.event(stage, event)?,
                     (Delivery::Presence(presence), _) => {
-                        it.presence(stage, presence.peer, presence.joined)
+                        it.presence(stage, presence.peer, presence.joined)?
                     }
                     _ => unreachable!("no other item has a position"),
                 }
+                if it.head.timers_set != timers_set {
+                    it.deal_in_round(stage.world, timestamp);
+                }
+                Ok::<_, Halt>(())
             })?;
-            if replica.head.timers_set != timers_set {
+            // A share can put a wish in the backlog.
+            if is_dealers || replica.head.timers_set != timers_set {
                 self.note_timers(place);
             }
             is_patched = terms.is_some_and(|terms| {

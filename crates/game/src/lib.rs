@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `game`, `replica`, `record`, `turns`, `timers`, `bids`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
+//! | `game`, `replica`, `record`, `turns`, `timers`, `bids`, `draws`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
 //! | `library`, `inherit` | Calling a module's rules, and reading what native rules stored |
 //! | `engine` | Keeping a game in step with a member or a client, without I/O |
 //! | `player`, `outbox` | The player's moves, on the disk and on their way |
@@ -24,6 +24,7 @@ mod allowance;
 mod bids;
 mod chronicle;
 mod client;
+mod draws;
 mod engine;
 mod envelope;
 mod error;

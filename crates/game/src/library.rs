@@ -44,6 +44,8 @@ pub(crate) enum Rule<'a> {
     Move(&'a [u8]),
     /// Its JSON, and the result of its showdown.
     Timer(&'a [u8], Option<&'a RawValue>),
+    /// A commitment in the showdown of this name, which takes deposits.
+    Committed(&'a str),
     Joined,
     Left,
     /// From this version, and perhaps from a native game's bytes.
@@ -69,6 +71,10 @@ impl Call<'_> {
             Rule::Move(json) => ("move", Some(vetted(json)?), None),
             Rule::Timer(json, revealed) => {
                 ("timer", Some(serde_json::from_slice(json).ok()?), revealed)
+            }
+            Rule::Committed(name) => {
+                from = serde_json::value::to_raw_value(name).ok()?;
+                ("committed", Some(&*from), None)
             }
             Rule::Joined => ("joined", None, None),
             Rule::Left => ("left", None, None),

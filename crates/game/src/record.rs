@@ -28,6 +28,13 @@ pub(crate) enum Kind {
     ShowdownOfPlayer,
     Backlog,
     LastInBacklog,
+    Panel,
+    Pace,
+    Draw,
+    /// By its draw.
+    Wish,
+    /// The seed of a wish that has yet to run.
+    Drawn,
 }
 
 /// A clone shares all of it.

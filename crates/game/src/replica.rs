@@ -213,13 +213,13 @@ impl Replica {
             player.has_joined = self.greet(stage, id, true, !is_move)?;
             self.record.put_player(id, &player);
         }
-        let Some((turn, body)) = content else { return Ok(()) };
+        let Some((turn, body)) = content else { return self.take_deposits(stage, event, player) };
         if turn.is_some_and(|it| !it.is_next_after(player.turns.last())) {
             return Ok(());
         }
         let outcome = match body {
             Body::Move(json) => {
-                let ran = self.try_move(stage, (id, &mut player), &json)?;
+                let ran = self.try_move(stage, (id, &mut player), Rule::Move(&json))?;
                 if let (None, Some(turn)) = (&ran, turn) {
                     stage.notes.push(Note::Deferred(id, turn.number));
                     return Ok(());
@@ -240,19 +240,42 @@ impl Replica {
         Ok(())
     }
 
+    /// Counts a commitment that needs a deposit, if the rules take that. It is told of as a move is.
+    fn take_deposits(
+        &mut self,
+        stage: &mut Stage,
+        event: &Event,
+        mut player: Player,
+    ) -> Result<(), Halt> {
+        let (id, time) = (event.id.broadcaster, Duration::from_millis(self.head.time_ms));
+        for bids in self.record.awaiting_deposit(event, time) {
+            let name = bids.terms.name.clone();
+            let ran = self.try_move(stage, (id, &mut player), Rule::Committed(&name))?;
+            let is_final = ran.is_some();
+            let json = serde_json::to_vec(&("committed", name)).expect("names have JSON");
+            if self.conclude_move(stage, event, json.into(), ran) == Outcome::Taken {
+                let bytes = self.record.count_in(bids, event, time);
+                self.charge(Some(id), bytes * RESULT_BYTE_STEPS);
+            } else if is_final {
+                self.record.shut_out(&bids, id);
+            }
+        }
+        Ok(())
+    }
+
     /// Runs a move, unless it must be put off. A key whose move was cut short then rests, so that the pool can refill.
     fn try_move(
         &mut self,
         stage: &mut Stage,
         (id, player): (PeerId, &mut Player),
-        json: &[u8],
+        rule: Rule,
     ) -> Result<Option<Ran>, Halt> {
         if self.head.time_ms < player.rests_until_ms || (stage.world.presence && !player.has_joined)
         {
             return Ok(None);
         }
         let rest_ms = self.offer(Some(id)).rest_ms();
-        let ran = self.run(stage, Rule::Move(json), (Some(id), Some(id)), Grant::Offered(0))?;
+        let ran = self.run(stage, rule, (Some(id), Some(id)), Grant::Offered(0))?;
         if ran.is_none() {
             player.rests_until_ms = self.head.time_ms.saturating_add(rest_ms);
             self.record.put_player(id, player);

@@ -16,6 +16,9 @@ use crate::library::{Halt, Library, Load};
 use crate::replica::{Note, Replica, Stage};
 use crate::{GameError, News, Notice, Outcome, View};
 
+/// A rule may ask for a draw whenever it gets one, and a script must still end.
+const MOST_DRAWS_IN_A_ROW: usize = 100;
+
 /// One thing that happens in a made-up world.
 #[derive(Clone, Debug)]
 pub enum Step {
@@ -283,7 +286,10 @@ pub fn run_script(
         (Run { replay, owner, openings: Vec::new() }, blake3::Hasher::new());
     let (mut outcomes, mut news) = (Vec::new(), Vec::new());
     for step in [None].into_iter().chain(steps.iter().map(Some)) {
-        step.map_or(Ok(()), |it| run.take(it))?;
+        match step {
+            Some(step) => run.take(step)?,
+            None => run.draw()?,
+        }
         for notice in run.replay.take_news() {
             if let News::Move { outcome, .. } = &notice.news {
                 digest.update(&[u8::from(*outcome == Outcome::Taken)]);
@@ -313,7 +319,24 @@ impl Run {
         game.replicas.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).head.pools.fill());
         let position = game.clock.position + 1;
         let delivery = delivery(position, self.replay.topic.clone());
-        self.replay.step(&Item { delivery, time, place: position.into() })
+        let item = Item { delivery, time, place: position.into() };
+        while self.replay.advance(&item)? != Advance::Applied {
+            self.draw()?;
+        }
+        self.draw()
+    }
+
+    /// Draws take no time here, and are the same in every run.
+    fn draw(&mut self) -> Result<(), GameError> {
+        for _ in 0..MOST_DRAWS_IN_A_ROW {
+            if !self
+                .replay
+                .with(|game, stage| game.as_mut().expect("it has begun").pretend_to_draw(stage))?
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn publish(

@@ -81,6 +81,7 @@ impl Replica {
         sponsor: Option<PeerId>,
     ) {
         let (serial, ends_showdown) = (self.head.timers_set, timer.showdown.is_some());
+        let is_wish = timer.draw;
         let mut time_ms = self.head.time_ms.saturating_add(timer.after_ms.max(1));
         self.head.timers_set = serial.wrapping_add(1);
         if let Some(it) = timer.showdown {
@@ -96,20 +97,49 @@ impl Replica {
                 players,
             };
             self.record.open_showdown(serial, Tally::new(&world.id(), terms), |it| it.to_string());
+            if it.deposit {
+                self.record.ask_for_deposits(serial);
+            }
         }
         let timer = Timer { json: crate::bytes_of(timer.call), sponsor, ends_showdown };
-        self.record.put_timer((time_ms, serial), &timer);
+        if is_wish {
+            self.wish(world, serial, timer);
+        } else {
+            self.record.put_timer((time_ms, serial), &timer);
+        }
+    }
+
+    /// Sets a timer of the draws' own, and returns its serial number.
+    pub fn wake_at(&mut self, time_ms: u64) -> u64 {
+        let serial = self.head.timers_set;
+        self.head.timers_set = serial.wrapping_add(1);
+        self.record.0.put(&timer_key(Kind::Timer, (time_ms, serial)), &[]);
+        serial
     }
 
     pub fn fire(&mut self, stage: &mut Stage, id: TimerId) -> Result<(), Halt> {
         self.head.time_ms = self.head.time_ms.max(id.0);
         let timer = self.record.get::<Timer>(&timer_key(Kind::Timer, id));
         self.record.0.delete(&timer_key(Kind::Timer, id));
-        let Some(timer) = timer else { return self.work_off_backlog(stage) };
+        match timer {
+            Some(timer) => self.ring_in_turn(stage, id, &timer)?,
+            None if id.1 == BACKLOG => self.work_off_backlog(stage)?,
+            None => self.wake(stage.world, id.1),
+        }
+        Ok(())
+    }
+
+    /// Runs a timer's rule, or else puts it in the backlog.
+    pub fn ring_in_turn(
+        &mut self,
+        stage: &mut Stage,
+        id: TimerId,
+        timer: &Timer,
+    ) -> Result<(), Halt> {
         if self.record.0.get(&sponsor_key(timer.sponsor)).is_some()
-            || !self.ring(stage, id.1, &timer)?
+            || !self.ring(stage, id.1, timer)?
         {
-            self.record.put_off(id, &timer);
+            self.record.put_off(id, timer);
         }
         Ok(())
     }
@@ -140,13 +170,16 @@ impl Replica {
     fn ring(&mut self, stage: &mut Stage, serial: u64, timer: &Timer) -> Result<bool, Halt> {
         let result = timer.ends_showdown.then(|| self.record.result(serial));
         let prepaid = result.as_ref().map_or(0, |it| it.get().len() as u64 * RESULT_BYTE_STEPS);
-        let rule = Rule::Timer(&timer.json, result.as_deref());
+        let drawn = self.record.drawn(serial);
+        let rule = Rule::Timer(&timer.json, result.as_deref().or(drawn.as_deref()));
         let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))?
         else {
             return Ok(false);
         };
         if timer.ends_showdown {
             self.record.close_showdown(serial);
+        } else if drawn.is_some() {
+            self.record.forget_drawn(serial);
         }
         self.conclude_unasked(stage, ran, timer.sponsor, "a timer");
         Ok(true)

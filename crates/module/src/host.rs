@@ -332,6 +332,8 @@ impl Host {
         struct Wish {
             after_ms: u64,
             showdown: Option<Showdown>,
+            #[serde(default)]
+            draw: bool,
         }
         let checked = |what| {
             json::checked(said).map_err(|why| bad(format_args!("{what} is not valid: {why}")))
@@ -348,9 +350,13 @@ impl Host {
             (3, _) => self.verdict = Verdict::Failed(Failure::Said, words(said)),
             (4, _) => {
                 take_one(&mut self.left.timers, "timers")?;
-                let (Wish { after_ms, showdown }, call) = serde_json::from_str(checked("a timer")?)
-                    .map_err(|why| bad(format_args!("a timer is not valid: {why}")))?;
-                self.timers.push(Timer { after_ms, showdown, call });
+                let (Wish { after_ms, showdown, draw }, call) =
+                    serde_json::from_str(checked("a timer")?)
+                        .map_err(|why| bad(format_args!("a timer is not valid: {why}")))?;
+                if draw && (after_ms > 0 || showdown.is_some()) {
+                    return Err(bad("a draw has no delay and no showdown"));
+                }
+                self.timers.push(Timer { after_ms, showdown, draw, call });
             }
             (5, _) => {
                 take_one(&mut self.left.told, "pieces of news")?;

@@ -111,6 +111,8 @@ pub struct Timer {
     pub after_ms: u64,
     /// The showdown that it opens.
     pub showdown: Option<Showdown>,
+    /// Whether it has no delay and no showdown, and waits for a random seed instead.
+    pub draw: bool,
     /// The timer's own JSON.
     pub call: Box<RawValue>,
 }
@@ -125,6 +127,9 @@ pub struct Showdown {
     /// The keys of those who may take part. With none, anyone may.
     #[serde(default, deserialize_with = "keys")]
     pub players: Vec<[u8; 32]>,
+    /// Whether the rule `committed` must take each commitment.
+    #[serde(default)]
+    pub deposit: bool,
 }
 
 fn keys<'a, D: serde::Deserializer<'a>>(input: D) -> Result<Vec<[u8; 32]>, D::Error> {

@@ -253,7 +253,7 @@ impl Coded for Refused {
             Self::Busy { .. } => ErrorCode::Busy,
             Self::KeyReused => ErrorCode::KeyReused,
             Self::Client(Void::Unsupported | Void::ReadOnly) => ErrorCode::ReadOnly,
-            Self::Client(Void::Forged | Void::Member) => ErrorCode::BadRequest,
+            Self::Client(Void::Forged | Void::Member | Void::Reserved) => ErrorCode::BadRequest,
             Self::Client(Void::Barred(_)) => ErrorCode::Barred,
             Self::Client(Void::Expired) => ErrorCode::Expired,
             Self::Client(Void::Forgotten) => ErrorCode::Unknown,

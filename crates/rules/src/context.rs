@@ -34,15 +34,16 @@ pub struct Context<T = ()> {
     pub position: Position,
     /// Which of the game's [topics](crate::Rules::TOPICS) this state belongs to, if it has any.
     pub topic: Option<String>,
-    /// The result of a showdown, in the timer that ends it.
+    /// The result of a showdown or a draw, in the timer that ends it.
     pub revealed: Option<Revealed>,
     /// The account of each key in that result.
     pub accounts: BTreeMap<PeerId, String>,
+    dice: Option<fastrand::Rng>,
     pub(crate) timers: Vec<(Wish, T)>,
     pub(crate) told: Vec<Vec<u8>>,
 }
 
-/// The result of a showdown.
+/// The result of a showdown. That of a draw has no `values`, and `withheld` has the dealers whose silence made it start again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revealed {
     /// What each player committed to and revealed in time.
@@ -72,6 +73,7 @@ impl Revealed {
 pub(crate) struct Wish {
     after_ms: u64,
     showdown: Option<Terms>,
+    draw: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -79,6 +81,7 @@ struct Terms {
     name: String,
     reveal_ms: u64,
     players: BTreeSet<PeerId>,
+    deposit: bool,
 }
 
 fn millis(time: Duration) -> u64 {
@@ -96,6 +99,7 @@ impl<T> Context<T> {
             topic: None,
             revealed: None,
             accounts: BTreeMap::new(),
+            dice: None,
             timers: Vec::new(),
             told: Vec::new(),
         }
@@ -103,10 +107,42 @@ impl<T> Context<T> {
 
     /// Fires `timer` after `delay` of world time, which counts in milliseconds and is at least one.
     pub fn after(&mut self, delay: Duration, timer: T) {
-        self.timers.push((Wish { after_ms: millis(delay), showdown: None }, timer));
+        self.timers.push((Wish { after_ms: millis(delay), showdown: None, draw: false }, timer));
     }
 
-    /// Opens a showdown, for sealed bids or dice. The `players`, or anyone if there are none, have the first
+    /// Fires `timer` about one delivery later, with a seed that this rule's player can neither foresee nor choose. It can
+    /// then call [`random`](Self::random) and [`roll`](Self::roll). Take any price now, since other moves may come between.
+    pub fn draw(&mut self, timer: T) {
+        self.timers.push((Wish { after_ms: 0, showdown: None, draw: true }, timer));
+    }
+
+    /// The next random number, from 0 up to but not including 1.
+    ///
+    /// # Panics
+    /// Unless this is the timer of a [draw](Self::draw), or of a showdown that has a seed.
+    #[track_caller]
+    pub fn random(&mut self) -> f64 {
+        self.dice().f64()
+    }
+
+    /// The next throw of a die, from 1 to `sides`.
+    ///
+    /// # Panics
+    /// As [`random`](Self::random) does, or if `sides` is zero.
+    #[track_caller]
+    pub fn roll(&mut self, sides: u32) -> u32 {
+        assert!(sides > 0, "a die has at least one side");
+        self.dice().u32(1..=sides)
+    }
+
+    #[track_caller]
+    fn dice(&mut self) -> &mut fastrand::Rng {
+        let seed = self.revealed.as_ref().and_then(|it| it.seed?.first_chunk().copied());
+        let seed = seed.expect("this rule has no seed; call `ctx.draw`, and roll in its timer");
+        self.dice.get_or_insert_with(|| fastrand::Rng::with_seed(u64::from_le_bytes(seed)))
+    }
+
+    /// Opens a showdown, for sealed bids. The `players`, or anyone if there are none, have the first
     /// of the two times to commit to a value, and their peers have the second to reveal it. Then `timer` fires,
     /// with [`revealed`](Self::revealed).
     pub fn showdown(
@@ -117,8 +153,22 @@ impl<T> Context<T> {
         timer: T,
     ) {
         let players = players.into_iter().collect();
-        let showdown = Some(Terms { name: name.into(), reveal_ms: millis(reveal), players });
-        self.timers.push((Wish { after_ms: millis(commit), showdown }, timer));
+        let terms = Terms { name: name.into(), reveal_ms: millis(reveal), players, deposit: false };
+        self.timers
+            .push((Wish { after_ms: millis(commit), showdown: Some(terms), draw: false }, timer));
+    }
+
+    /// The same, and a commitment counts only if [`Rules::committed`](crate::Rules::committed) takes it.
+    pub fn showdown_with_deposit(
+        &mut self,
+        name: impl Into<String>,
+        times: [Duration; 2],
+        players: impl IntoIterator<Item = PeerId>,
+        timer: T,
+    ) {
+        self.showdown(name, times, players, timer);
+        let terms = self.timers.last_mut().and_then(|it| it.0.showdown.as_mut());
+        terms.expect("it was just opened").deposit = true;
     }
 
     /// Tells the player's screen what has happened.

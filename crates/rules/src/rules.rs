@@ -38,6 +38,12 @@ pub trait Rules: Clone + Default + Serialize + DeserializeOwned {
     /// Runs when a timer's time has come.
     fn timer(&mut self, ctx: &mut Context<Self::Timer>, timer: Self::Timer) {}
 
+    /// Runs when a player commits in a [showdown with a deposit](Context::showdown_with_deposit), and takes that. If it
+    /// refuses, nothing changes and the commitment does not count.
+    fn committed(&mut self, ctx: &mut Context<Self::Timer>, name: &str) -> Result<(), Illegal> {
+        Err("these rules do not implement `committed`".into())
+    }
+
     /// Runs when a player joins a world with presence.
     fn joined(&mut self, ctx: &mut Context<Self::Timer>) {}
 

@@ -146,6 +146,10 @@ pub fn run<G: Versions>(
             state.apply(&mut ctx, action);
         }
         "timer" => state.timer(&mut ctx, inherited::timer(call.get()).ok_or(Refusal::Malformed)?),
+        "committed" => {
+            let name: String = json::read(call.get().as_bytes()).or(Err(Refusal::Malformed))?;
+            state.committed(&mut ctx, &name).map_err(|it| Refusal::Illegal(it.0))?;
+        }
         "start" => state.start(&mut ctx),
         "joined" => state.joined(&mut ctx),
         "left" => state.left(&mut ctx),

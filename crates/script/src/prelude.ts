@@ -97,10 +97,37 @@ function after(ms: number, rule: string, ...args: unknown[]): void {
   setTimer({ after_ms: wholeMs(ms), showdown: null }, rule, args);
 }
 
-function showdown({ name, commitMs, revealMs, players = [] }: any, rule: string, ...args: unknown[]): void {
+function showdown({ name, commitMs, revealMs, players = [], deposit = false }: any, rule: string, ...args: unknown[]): void {
   const areKeys = players.every((it: unknown) => typeof it === "string" && /^[0-9a-f]{64}$/.test(it));
   if (!areKeys) throw new TypeError("a showdown's players are given by `ctx.player`");
-  setTimer({ after_ms: wholeMs(commitMs), showdown: { name: wellFormed(name), reveal_ms: wholeMs(revealMs), players } }, rule, args);
+  if (deposit && !takesDeposits()) throw new TypeError("a showdown with a deposit needs the method `committed`, which must not be a move");
+  const terms = { name: wellFormed(name), reveal_ms: wholeMs(revealMs), players, deposit: Boolean(deposit) };
+  setTimer({ after_ms: wholeMs(commitMs), showdown: terms }, rule, args);
+}
+
+const takesDeposits = (): boolean => method("committed") !== undefined && !Object.hasOwn(moves, "committed");
+
+function draw(rule: string, ...args: unknown[]): void {
+  setTimer({ after_ms: 0, showdown: null, draw: true }, rule, args);
+}
+
+/** This rule's seed, and then the state of its generator, which is SFC32. Each rule starts with neither. */
+let seed: string | undefined;
+let dice: Uint32Array | undefined;
+
+function nextWord(): number {
+  if (!seed) return noChance();
+  const it = (dice ??= Uint32Array.from([0, 8, 16, 24], (at) => parseInt(seed!.slice(at, at + 8), 16)));
+  const word = (it[0] + it[1] + it[3]++) >>> 0;
+  [it[0], it[1], it[2]] = [it[1] ^ (it[1] >>> 9), it[2] * 9, ((it[2] << 21) | (it[2] >>> 11)) + word];
+  return word;
+}
+
+const random = (): number => ((nextWord() >>> 11) * 2 ** 32 + nextWord()) / 2 ** 53;
+
+function roll(sides: number): number {
+  if (!Number.isInteger(sides) || sides < 1 || sides >= 2 ** 32) throw new RangeError("a die has a whole number of sides, from 1 to 2 ** 32 - 1");
+  return Math.floor(random() * sides) + 1;
 }
 
 const tell = (news: unknown): void => say(Say.Tell, encode(news, "news"));
@@ -137,9 +164,10 @@ function migrate(old: any, ctx: object, from: number): unknown {
   return result;
 }
 
-function play(rule: string, call: any, account: string, player: string, now: number, position: number, topic: unknown, revealed: unknown): void {
+function play(rule: string, call: any, account: string, player: string, now: number, position: number, topic: unknown, revealed: any): void {
   if (rule === "move" && !isMove(call)) return say(Say.Malformed, "");
-  const ctx = { account, player, topic, now, position, revealed, after, showdown, tell };
+  const ctx = { account, player, topic, now, position, revealed, after, draw, random, roll, showdown, tell };
+  seed = revealed?.seed;
   const state = open(rule === "migrate" ? Object.prototype : methods);
   let name = rule;
   try {
@@ -149,6 +177,9 @@ function play(rule: string, call: any, account: string, player: string, now: num
       call[0] = ctx;
       if (rule === "timer" && !method(name)) throw new TypeError("a timer names a method that these rules lack");
       result = methods[name].apply(state, call);
+    } else if (rule === "committed") {
+      if (!takesDeposits()) throw new TypeError("these rules lack the method `committed`");
+      result = methods.committed.call(state, ctx, call);
     } else if (rule === "migrate") {
       result = migrate(state, ctx, call.from);
     } else {
@@ -210,7 +241,7 @@ const absent = (what: string, advice: string) => (): never => {
   throw new TypeError(`rules have no ${what}; ${advice}`);
 };
 const noClock = absent("clock", "use `ctx.now`");
-const noChance = absent("chance", "use the seed of a `ctx.showdown`");
+const noChance = absent("chance of their own", "call `ctx.draw`, and use `ctx.random()` in the rule that it runs");
 const noWaiting = absent("event loop", "use `ctx.after`");
 
 Math.random = noChance;

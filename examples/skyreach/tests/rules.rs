@@ -137,6 +137,15 @@ fn the_module_plays_as_the_source_does() {
 }
 
 #[test]
+fn chests_hold_every_good_in_every_amount_and_make_no_coins() {
+    let buy =
+        |script: Script<Economy>, it: u32| script.play(player(&it.to_string()), &Action::Chest);
+    let state = (0..300).fold(Script::default(), buy).run(MODULE).unwrap().state;
+    let stocks = std::collections::BTreeSet::from_iter(state.players().values().map(|it| it.stock));
+    assert!(state.is_sound() && stocks.len() == 3 * 6 && !stocks.contains(&[10; 3]), "{stocks:?}");
+}
+
+#[test]
 fn the_check_of_the_coins_catches_made_up_ones() {
     let mut json = serde_json::json!(replay(Economy::default(), &bot_moves(1234)));
     let is_sound = |json: &serde_json::Value| Economy::deserialize(json).unwrap().is_sound();

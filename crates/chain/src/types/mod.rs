@@ -36,7 +36,7 @@ pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::date::Date;
-pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
+pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES, MEMBERS_PREFIX};
 pub use self::extent::Extent;
 pub use self::identity::{Certificate, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
 pub use self::key::{PeerId, Signature};

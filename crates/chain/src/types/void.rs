@@ -43,4 +43,6 @@ pub enum Void {
     OutOfTurn,
     #[error("this client is over the limit for one publisher; try again in a moment")]
     OverLimit,
+    #[error("only a member may publish a payload that starts with the byte 0xff and `members`")]
+    Reserved,
 }

@@ -161,6 +161,44 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
 }
 
 #[test]
+fn bare_daemons_deal_each_chest_once_through_kills_and_a_replay_finds_the_same_loot() {
+    const CHESTS: &str = r#"import { Game } from "murmuration-peer";
+        export default class extends Game {
+          static moves = { open: ["integer"] };
+          loot = [];
+          open(ctx, chest) { ctx.draw("opened", chest); }
+          opened(ctx, chest) { this.loot.push([chest, ctx.random()]); ctx.tell(this.loot.at(-1)); }
+        }"#;
+    let world = World::new();
+    ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
+    world.build("chests", CHESTS);
+    world.succeeds("world new --friends --out world --round-ms 50 --game chests.wasm");
+    let first = world.found("0").playing();
+    let mut peers = Vec::from(world.join_all(["1", "2"], &first).map(Peer::playing));
+    peers.insert(0, first);
+    let loot = |peer: &Peer| peer.state("path=loot").ok()["value"].as_array().unwrap().clone();
+    for chest in 0..6 {
+        let mover = chest % 3;
+        assert_eq!(peers[mover].play(json!(["open", chest]))["ok"], true);
+        if chest >= 3 {
+            drop(peers.remove(mover));
+            let contact = format!("--join {}", peers[0].contact);
+            peers.insert(mover, world.start(&mover.to_string(), &contact).playing());
+        }
+        eventually("the chest opens", || (loot(&peers[mover]).len() > chest).then_some(()));
+    }
+    peers[1..].iter().for_each(|it| it.reaches(&peers[0]));
+    let loot = loot(&peers[0]);
+    assert!(loot.iter().map(|it| it[0].as_u64().unwrap()).eq(0..6), "{loot:?}");
+    let lines = world.succeeds("game replay --data 1");
+    let lines = lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    assert_eq!(
+        Vec::from_iter(lines.filter(|it| it["type"] == "told").map(|it| it["value"].clone())),
+        loot
+    );
+}
+
+#[test]
 fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
     let world = World::with_market("--friends");
     let (mut peer, mut rng) = (world.found("a").playing(), fastrand::Rng::with_seed(1));

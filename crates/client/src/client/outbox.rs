@@ -99,7 +99,12 @@ fn output(ticket: Ticket, answer: Answer) -> Output {
 fn lasts(why: &Void) -> bool {
     matches!(
         why,
-        Void::Unsupported | Void::ReadOnly | Void::Barred(_) | Void::Member | Void::Forged
+        Void::Unsupported
+            | Void::ReadOnly
+            | Void::Barred(_)
+            | Void::Member
+            | Void::Forged
+            | Void::Reserved
     )
 }
 

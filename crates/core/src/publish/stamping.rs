@@ -182,6 +182,9 @@ impl Publishing {
         }
         cx.notary.spent_us += 2 * params::SIGNATURE_US;
         ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
+        if event.post.payload.starts_with(crate::types::MEMBERS_PREFIX) {
+            return Err(Void::Reserved.into());
+        }
         self.call(cx, state, ticket, Content::Carried(event.into()))?;
         self.clients.charge(client, ledger.period(), bytes);
         Ok(())

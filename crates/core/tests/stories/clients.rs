@@ -131,6 +131,8 @@ fn the_owner_bans_a_client_makes_all_read_only_or_asks_for_certificates() {
     };
     let (client, other, owner) = (identity(CLIENT), identity(CLIENT + 1), identity(OWNER));
     assert_eq!(publish(&mut village, &identity(0)), Err(Void::Member.into()));
+    let reserved = signed(&mut village, Key::Chosen(1), b"\xffmembers only".to_vec());
+    assert_eq!(hand(&mut village, 1, &reserved), Err(Void::Reserved.into()));
 
     // The gateway takes this one before the ban is sealed, and the ledger voids it.
     village.houses[1].expired = Some(Vec::new());

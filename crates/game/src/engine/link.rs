@@ -1,9 +1,10 @@
 //! All that the engine asks of a member or a client. No call waits for the network.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{EventId, Offer, Position, Post, Topic};
+use murmuration_chain::types::{EventId, Offer, PeerId, Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
@@ -91,6 +92,21 @@ pub(crate) trait Link {
     #[cfg(feature = "member")]
     fn has_spread(&mut self, _owner: &murmuration_chain::types::Identity, _id: ModuleId) -> bool {
         true
+    }
+
+    /// What its key as a dealer follows from. It must be the same in every session, and in no other world.
+    fn dealers_seed(&self) -> Option<[u8; 32]> {
+        None
+    }
+
+    /// How many members the world has now.
+    fn members(&self) -> usize {
+        0
+    }
+
+    /// Their keys.
+    fn roster(&self) -> BTreeSet<PeerId> {
+        BTreeSet::new()
     }
 
     /// Whether it knows that a recovery has given up this place.

@@ -24,9 +24,10 @@ pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 pub(crate) use self::patching::Order;
 pub(crate) use self::stuck::Rescue;
 use self::stuck::Stuck;
+use crate::draws::Dealer;
 use crate::game::{Clock, Game};
 use crate::library::{Library, Load};
-use crate::player::Sender;
+use crate::player::{Sender, UNNUMBERED};
 use crate::prediction::{OWN_STEPS, Prediction};
 use crate::replica::{FAILED, Note, Replica};
 use crate::screen::{Batch, Desk, Opening, Part};
@@ -76,6 +77,8 @@ pub(crate) struct Engine {
     told_wait: Option<Wait>,
     /// There is one only while the game is ready.
     sender: Option<Sender>,
+    /// A member's. It works only while there is a sender.
+    dealer: Option<Dealer>,
     has_entered: bool,
     /// The words of the last failure of one of the player's moves.
     failure: Option<(Position, Outcome)>,
@@ -126,6 +129,7 @@ impl Engine {
             own_wait: None,
             told_wait: None,
             sender: None,
+            dealer: None,
             has_entered: false,
             failure: None,
             notes: Vec::new(),
@@ -319,6 +323,7 @@ impl Engine {
         if is_current && self.sender.is_none() {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
+            self.dealer = link.dealers_seed().map(|it| Dealer::new(self.desk.player.id, it));
             self.feed.push(News::Ready);
         }
         let (mut news, replica) = (Vec::new(), self.replica().filter(|_| self.sender.is_some()));
@@ -339,6 +344,7 @@ impl Engine {
         let may_publish = link.may_publish().unwrap_or_else(|numbers| {
             let least = numbers.iter().copied().fold(u64::MAX, u64::min);
             self.sender.iter_mut().for_each(|it| it.send_again(least));
+            self.dealer.iter_mut().for_each(Dealer::send_again);
             #[cfg(feature = "member")]
             self.send_patch_again(&numbers);
             false
@@ -349,6 +355,11 @@ impl Engine {
         #[cfg(feature = "member")]
         self.send_patch(link);
         if let (Some(replica), Some(sender)) = (self.replica().cloned(), &mut self.sender) {
+            // Shares go first, since other players wait for them.
+            if let (Some(dealer), Held::Game(game)) = (&mut self.dealer, &self.held) {
+                let posts = dealer.take(link, &self.desk.player.world, game, self.time);
+                link.publish(posts.into_iter().map(|it| (UNNUMBERED, it)).collect());
+            }
             let events = sender.take(&self.desk.player, &replica.record, self.time).into_iter();
             let post = |payload| Post { topic: replica.topic.clone(), payload };
             link.publish(events.map(|(number, payload)| (number, post(payload))).collect());

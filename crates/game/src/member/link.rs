@@ -10,8 +10,8 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use murmuration::{
-    Bookmark, Bytes, Cause, Coded, EventId, Gap, GivenUp, Node, Pending, Phase, Position, Post,
-    Publication, PublishError, Receipt, Snapshot, Stopped, Subscription, Topic,
+    Bookmark, Bytes, Cause, Coded, EventId, Gap, GivenUp, Node, PeerId, Pending, Phase, Position,
+    Post, Publication, PublishError, Receipt, Snapshot, Stopped, Subscription, Topic,
 };
 use murmuration_client::{Delivery, Item};
 use murmuration_module::ModuleId;
@@ -461,6 +461,19 @@ impl Link for Member {
             .is_sealed
             .then(|| keep_sealed(self.node.clone(), folder.clone(), game.clone()).boxed());
         Err(format!("Computed again it still differs, and is kept in {}", folder.display()))
+    }
+
+    fn dealers_seed(&self) -> Option<[u8; 32]> {
+        let own = (self.node.commitment_secret(), self.node.world_name());
+        Some(blake3::derive_key("murmuration dealer", &crate::record::pack(&own)))
+    }
+
+    fn members(&self) -> usize {
+        self.node.status().members
+    }
+
+    fn roster(&self) -> BTreeSet<PeerId> {
+        self.node.players().ids
     }
 
     fn is_given_up(&self, place: Bookmark) -> bool {

@@ -165,6 +165,36 @@ fn a_showdown_that_is_open_at_a_recovery_has_no_result() {
 }
 
 #[test]
+fn a_bid_with_a_deposit_counts_only_if_the_rules_take_that_and_pays_once() {
+    let module = class(
+        r#"paid = {}; lot = null;
+        start(ctx) { ctx.showdown({ name: "lot", commitMs: 10000, revealMs: 10000, deposit: true }, "close"); }
+        committed(ctx, name) {
+          this.paid[ctx.account] = (this.paid[ctx.account] ?? "") + name;
+          if (ctx.account === "cat") throw new Illegal("too poor");
+        }
+        close({ revealed: { values, withheld } }) { this.lot = { values, withheld, paid: this.paid }; }"#,
+    );
+    let mut room = Room(Device::new(0, None, Outbox::default(), &Device::begin(&module)));
+    for (key, account) in [(1, "ann"), (2, "bob"), (3, "cat"), (4, "ann"), (5, "cat")] {
+        room.visit(key, Some(account), Some(key), Duration::ZERO);
+        room.cheat("lot", key);
+    }
+    [(1, "ann"), (3, "cat")].into_iter().for_each(|it| room.visit(it.0, Some(it.1), None, STEP));
+    let told = room.0.news.iter().filter_map(|it| match it {
+        News::Move { account, json, outcome, .. } => {
+            Some(format!("{account} {json:?} {outcome:?}"))
+        }
+        _ => None,
+    });
+    let move_of = |who, outcome| format!(r#"{who} b"[\"committed\",\"lot\"]" {outcome}"#);
+    let refused = move_of("cat", r#"Illegal("too poor")"#);
+    assert_eq!(Vec::from_iter(told), [move_of("ann", "Taken"), move_of("bob", "Taken"), refused]);
+    let paid = json!({"ann": "lot", "bob": "lot"});
+    assert_eq!(room.close("lot"), json!({"values": {"ann": 1}, "withheld": ["bob"], "paid": paid}));
+}
+
+#[test]
 fn the_records_bytes_are_pinned() {
     let mut room = Room::new();
     room.visit(1, Some("ann"), Some(90), Duration::ZERO);

@@ -4,6 +4,7 @@ mod allowances;
 mod bids;
 mod chronicles;
 mod contexts;
+mod draws;
 mod faults;
 mod patches;
 mod sim;

@@ -15,7 +15,9 @@ pub(super) struct Town {
     /// The events up to here have been dropped.
     pub trimmed: Position,
     pub time: Duration,
-    history: HistoryId,
+    pub history: HistoryId,
+    /// Members that run no game.
+    pub bystanders: usize,
     pub sealed: Vec<(Bookmark, Bytes)>,
     pub modules: BTreeMap<ModuleId, Bytes>,
     /// What has been published, for the next round.
@@ -163,6 +165,18 @@ impl Link for Wire<'_> {
             .extend(item.zip(snapshot).map(|(item, told)| (told, item.place, game.clone())));
     }
 
+    fn dealers_seed(&self) -> Option<[u8; 32]> {
+        Some(self.id.0)
+    }
+
+    fn members(&self) -> usize {
+        1 + self.town.peers.len() + self.town.bystanders
+    }
+
+    fn roster(&self) -> BTreeSet<PeerId> {
+        self.town.peers.iter().map(|it| it.screen.desk.player.id).chain([self.id]).collect()
+    }
+
     fn dispute(&mut self, _: &mut Stage, _: &Game) -> Option<Dispute> {
         let compared = self
             .town
@@ -200,6 +214,7 @@ impl Town {
             trimmed,
             time,
             history,
+            bystanders: 0,
             sealed,
             modules: [(ModuleId::of(module), module.clone())].into(),
             wire,
@@ -283,11 +298,11 @@ impl Town {
     pub fn push(&mut self, player: PeerId, Post { topic, payload }: Post) {
         let position = Position(self.log.len() as u64 + 1);
         let place = Bookmark::new(position, self.history);
-        self.log.push(Item {
-            delivery: event(position, player, topic, payload),
-            time: self.time,
-            place,
-        });
+        let mut delivery = event(position, player, topic, payload);
+        if let Delivery::Event(it) = &mut delivery {
+            it.id.timestamp = Timestamp((self.time.as_millis() / ROUND.as_millis()) as u64 * 256);
+        }
+        self.log.push(Item { delivery, time: self.time, place });
     }
 
     /// The owner gives up all events after a position, and the world's time goes back to that.

@@ -65,7 +65,7 @@ fn a_mistake_is_named_with_its_file_and_line() {
         ("import('./game.js');", "`import()`"),
         ("class Marked { @first act() {} }", "SyntaxError"),
         ("const fs = require('fs');", "require is not defined"),
-        ("const seed = Math.random();", "ctx.showdown"),
+        ("const seed = Math.random();", "ctx.draw"),
     ] {
         let game = format!("{IMPORT} import './other.ts'; export default class extends Game {{}}");
         let other = format!("let first: number = 1;\n\n// é\n{line}\n");

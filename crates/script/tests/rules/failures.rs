@@ -97,8 +97,8 @@ fn a_value_that_json_would_not_give_back_fails_its_rule() {
 fn what_rules_lack_says_what_to_use() {
     let mut game = Playing::evaluating();
     for (code, words) in [
-        ("Math.random()", "ctx.showdown"),
-        ("crypto.randomUUID()", "ctx.showdown"),
+        ("Math.random()", "ctx.draw"),
+        ("crypto.randomUUID()", "ctx.draw"),
         ("Date.now()", "ctx.now"),
         ("Date()", "ctx.now"),
         ("new Date()", "ctx.now"),

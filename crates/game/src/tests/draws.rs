@@ -1,0 +1,382 @@
+//! Draws, on whole engines whose dealers crash and lie.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use serde_json::json;
+
+use super::sim::Town;
+use super::*;
+use crate::draws::{Message, Secret};
+use crate::{Opening, Replay, Step, run_script};
+
+/// A chest is opened by its move, by a timer, or by the draw of another.
+fn chests(topics: &str) -> Bytes {
+    class(&format!(
+        r#"static topics = [{topics}]; static tables = ["paid", "loot"]; static moves = {{ open: ["integer"] }};
+        paid = {{}}; loot = {{}};
+        open(ctx, n) {{ if (n % 5 === 4) ctx.after(n % 300, "pay", n); else this.pay(ctx, n); }}
+        pay(ctx, n) {{ this.paid[n] = true; ctx.draw("opened", n); }}
+        opened(ctx, n) {{
+          (this.loot[n] ??= []).push([ctx.random(), ctx.revealed.withheld]);
+          ctx.tell([n, ctx.roll(6)]);
+          if (n % 7 === 6) this.pay(ctx, -n);
+        }}"#
+    ))
+}
+
+static CHESTS: LazyLock<[Bytes; 2]> = LazyLock::new(|| ["", r#""north", "south""#].map(chests));
+
+/// Its members have the keys from 1 up.
+fn town_of(members: u8) -> Town {
+    let mut town = Town::new(&CHESTS[0]);
+    (1..=members).for_each(|it| _ = town.join(it));
+    town
+}
+
+fn open(town: &mut Town, peer: usize, chest: usize) {
+    town.play(peer, &format!(r#"["open",{chest}]"#));
+}
+
+/// A round in which these peers do nothing.
+fn round_without(town: &mut Town, away: &[usize]) {
+    town.tick();
+    (0..town.peers.len()).filter(|it| !away.contains(it)).for_each(|it| town.work(it, usize::MAX));
+}
+
+/// Returns how many rounds that takes from the move's sending, and who made it start again.
+fn open_without(town: &mut Town, peer: usize, chest: usize, away: &[usize]) -> (usize, Value) {
+    open(town, peer, chest);
+    town.work(peer, usize::MAX);
+    let is_open = |town: &mut Town| {
+        round_without(town, away);
+        !town.read(peer, &["loot", &chest.to_string()]).is_null()
+    };
+    let rounds = (1..200).find(|_| is_open(town)).expect("it never opened");
+    (rounds, town.read(peer, &["loot", &chest.to_string()])[0][1].clone())
+}
+
+/// The dealers, by their places among the peers.
+fn dealers(town: &Town, at: usize) -> Vec<usize> {
+    let panel = town.peers[at].screen.view.replica.as_ref().unwrap().record.panel().unwrap();
+    panel.dealers().iter().map(|it| usize::from(it.id.0[0]) - 1).collect()
+}
+
+fn accounts(peers: &[usize]) -> Value {
+    json!(BTreeSet::from_iter(peers.iter().map(|it| PeerId([*it as u8 + 1; 32]).to_string())))
+}
+
+#[test]
+fn a_world_that_never_draws_has_no_events_of_dealers_and_ignores_any() {
+    let mut town = town_of(3);
+    let secret = Secret::new([1; 32]);
+    for message in [Message::Call(0), Message::Application(secret.key(), secret.prove(&[1; 32]))] {
+        town.push(PeerId([1; 32]), message.encode().into());
+    }
+    (0..100).for_each(|_| town.round());
+    let record = &town.peers[0].screen.view.replica.as_ref().unwrap().record;
+    assert_eq!((town.log.len(), record.0.bytes()), (2, 0));
+}
+
+#[test]
+fn a_chest_takes_two_deliveries_in_a_world_of_any_size_and_a_round_shares_one_draw() {
+    for members in [1, 2, 3, 7] {
+        let mut town = town_of(members);
+        assert!(open_without(&mut town, 0, 0, &[]).0 <= 20);
+        assert_eq!(open_without(&mut town, 0, 1, &[]), (2, json!([])));
+        let before = town.log.len();
+        (1..=100).for_each(|it| open(&mut town, it % usize::from(members), it * 35));
+        town.converge();
+        assert_eq!(town.log.len() - before, 100 + usize::from(members.min(5)));
+        let loot = town.read(0, &["loot"]);
+        let numbers = loot.as_object().unwrap().values().map(|it| it[0][0].to_string());
+        assert_eq!(BTreeSet::from_iter(numbers).len(), 102);
+    }
+}
+
+#[test]
+fn one_silent_dealer_delays_nothing_and_is_replaced() {
+    let mut town = town_of(7);
+    open_without(&mut town, 0, 0, &[]);
+    let (mover, away) = (dealers(&town, 0)[0], [dealers(&town, 0)[1]]);
+    for chest in 1..40 {
+        assert_eq!(open_without(&mut town, mover, chest * 35, &away), (2, json!([])));
+    }
+    let after = dealers(&town, mover);
+    assert!(after.len() == 5 && !after.contains(&away[0]));
+}
+
+#[test]
+fn two_silent_dealers_start_a_draw_again_are_named_and_sit_out_a_minute() {
+    let mut town = town_of(4);
+    open_without(&mut town, 0, 0, &[]);
+    let (rounds, named) = open_without(&mut town, 0, 1, &[2, 3]);
+    assert!((45..55).contains(&rounds) && named == accounts(&[2, 3]), "{rounds} {named}");
+    (0..550).for_each(|_| town.round());
+    assert_eq!(dealers(&town, 0).len(), 2);
+    (0..100).for_each(|_| town.round());
+    assert_eq!(dealers(&town, 0).len(), 4);
+}
+
+#[test]
+fn a_dealer_that_is_only_late_changes_nothing() {
+    let [prompt, late] = [0, 40].map(|rounds| {
+        let mut town = town_of(2);
+        open_without(&mut town, 0, 0, &[]);
+        open(&mut town, 0, 1);
+        (0..rounds).for_each(|_| round_without(&mut town, &[1]));
+        (0..60).for_each(|_| town.round());
+        (town.read(0, &["loot", "1"]), dealers(&town, 0).len())
+    });
+    assert!(prompt == late && prompt.0.is_array());
+}
+
+#[test]
+fn dealers_that_leave_and_members_that_come_are_seen_to_before_the_next_chest() {
+    let mut town = town_of(2);
+    open_without(&mut town, 0, 0, &[]);
+    town.peers.pop();
+    (0..70).for_each(|_| town.round());
+    assert_eq!(open_without(&mut town, 0, 1, &[]), (2, json!([])));
+    (2..=3).for_each(|it| _ = town.join(it));
+    (0..50).for_each(|_| town.round());
+    assert_eq!(dealers(&town, 0).len(), 3);
+}
+
+#[test]
+fn only_named_voters_deal_and_only_with_a_key_of_their_own() {
+    let mut town = Town::new(&CHESTS[0]);
+    town.world.voters = [2, 3, 9].map(|it| PeerId([it; 32])).into();
+    (1..=4).for_each(|it| _ = town.join(it));
+    open(&mut town, 0, 0);
+    (0..3).for_each(|_| town.round());
+    let [guest, copied] = [8, 2].map(|it| Secret::new([it; 32]));
+    town.push(
+        PeerId([8; 32]),
+        Message::Application(guest.key(), guest.prove(&[8; 32])).encode().into(),
+    );
+    town.push(
+        PeerId([9; 32]),
+        Message::Application(copied.key(), copied.prove(&[2; 32])).encode().into(),
+    );
+    open_without(&mut town, 0, 1, &[]);
+    assert_eq!(BTreeSet::from_iter(dealers(&town, 0)), [1, 2].into());
+}
+
+#[test]
+fn few_members_of_a_large_world_apply_and_more_if_those_run_no_game() {
+    for (members, rounds) in [(100, 20), (100_000, 600)] {
+        let mut town = Town::new(&CHESTS[0]);
+        town.bystanders = members - 80;
+        (1..=80).for_each(|it| _ = town.join(it));
+        open(&mut town, 0, 0);
+        town.run_until(|it| !it.read(0, &["loot", "0"]).is_null());
+        assert!(town.time.as_millis() <= 100 * rounds && town.log.len() < 50, "{:?}", town.time);
+    }
+}
+
+/// A game that has taken the whole log, and stands for a cheater that tries events on a copy.
+fn shadow(town: &Town, known: &mut Option<(Bookmark, Game)>) -> Game {
+    let stands =
+        |at: Bookmark| at.position == Position(0) || town.log.iter().any(|it| it.place == at);
+    let mut notes = Vec::new();
+    with_stage(&town.world, &mut notes, |stage| {
+        let id = stage.library.add(town.modules.values().next().unwrap());
+        let (_, mut game) = known.take().filter(|it| stands(it.0)).unwrap_or_else(|| {
+            (Bookmark::default(), Game::begin(stage, id, None, None).unwrap().unwrap())
+        });
+        for item in &town.log[game.clock.position.0 as usize..] {
+            while matches!(game.step(stage, item).unwrap(), Progress::Fired) {}
+        }
+        *known = Some((town.log.last().map(|it| it.place).unwrap_or_default(), game.clone()));
+        while game.fire(stage, crate::millis(town.time)).unwrap() {}
+        game
+    })
+}
+
+/// The chests that have been opened once these events have been tried.
+fn loot_after(town: &Town, mut game: Game, events: &[(PeerId, Post)]) -> BTreeMap<String, Value> {
+    with_stage(&town.world, &mut Vec::new(), |stage| {
+        for (author, Post { topic, payload }) in events.iter().cloned() {
+            let position = game.clock.position + 1;
+            let place = Bookmark::new(position, town.history);
+            let item =
+                Item { delivery: event(position, author, topic, payload), time: town.time, place };
+            while matches!(game.step(stage, &item).unwrap(), Progress::Fired) {}
+        }
+    });
+    rows(&game, "loot")
+}
+
+fn rows(game: &Game, table: &str) -> BTreeMap<String, Value> {
+    game.replicas
+        .iter()
+        .flat_map(|it| read(&it.state, &[table]).as_object().unwrap().clone())
+        .collect()
+}
+
+/// The true shares of every open draw that `is_new`, in a random order.
+fn true_shares(
+    game: &Game,
+    rng: &mut Rng,
+    mut is_new: impl FnMut([u8; 32]) -> bool,
+) -> Vec<(PeerId, Post)> {
+    let mut events = Vec::new();
+    for replica in &game.replicas {
+        for (serial, statement, dealers) in
+            replica.record.statements().into_iter().filter(|it| is_new(it.1))
+        {
+            events.extend(dealers.into_iter().map(|it| {
+                let share = Message::Share(
+                    serial,
+                    codec::prefix(&statement),
+                    Secret::new(it.0).share(&statement),
+                );
+                (it, Post { topic: replica.topic.clone(), payload: share.encode() })
+            }));
+        }
+    }
+    rng.shuffle(&mut events);
+    events
+}
+
+/// Returns how many chests were opened, and how many of those by a draw that had started again.
+fn open_chests_at_random(seed: u64) -> (usize, usize) {
+    let mut rng = Rng::with_seed(seed);
+    let (members, has_topics, has_recoveries) =
+        (1 + (seed * 5 % 7) as usize, seed % 2 == 1, seed % 3 == 2);
+    let topic = |peer: usize| has_topics.then(|| ["north", "south"][peer % 2].parse().unwrap());
+    let opening = |peer| Opening { topic: topic(peer), after: None, is_daemon: false };
+    let mut town = Town::new(&CHESTS[usize::from(has_topics)]);
+    (0..members).for_each(|it| _ = town.join_with(1 + it as u8, &opening(it)));
+    let (liars, mut back_at, mut made) = (members / 3, vec![0; members], 0);
+    // Every share that anyone has made, each statement, and what each chest held in the first draw that it was in.
+    let (mut seen, mut statements, mut fated, mut known) =
+        (Vec::new(), BTreeSet::new(), BTreeMap::new(), None);
+    for round in 0..300 {
+        let (peer, is_calm) = (rng.usize(..members), round >= 220);
+        match rng.u8(..60) {
+            _ if is_calm => {}
+            0..10 => (0..rng.usize(1..5)).for_each(|_| open(&mut town, peer, (made, made += 1).0)),
+            10..12 => {
+                town.restart(peer, &opening(peer), rng.u64(..));
+                back_at[peer] = round + [1, 5, 70][rng.usize(..3)];
+            }
+            12 => {
+                town.wire.retain(|_| rng.bool());
+                town.peers.iter_mut().for_each(|it| it.own.has_lost_events = true);
+            }
+            13 if has_recoveries => {
+                let round = town
+                    .log
+                    .iter()
+                    .rev()
+                    .nth(rng.usize(..12))
+                    .map(|it| it.time)
+                    .unwrap_or_default();
+                town.recover(Position(town.log.partition_point(|it| it.time < round) as u64));
+                // Chests that were given up are drawn anew, and so are those that had no draw before that point.
+                fated.clear();
+                statements.clear();
+            }
+            _ => {}
+        }
+        let is_share = |it: &Post| matches!(Message::decode(&it.payload), Some(Message::Share(..)));
+        seen.extend(town.wire.iter().filter(|it| is_share(&it.1)).cloned());
+        town.wire.retain_mut(|(author, post)| {
+            let lie =
+                if usize::from(author.0[0]) <= liars && is_share(post) { rng.u8(..4) } else { 3 };
+            match (lie, Message::decode(&post.payload)) {
+                (0, Some(Message::Share(serial, start, _))) => {
+                    post.payload =
+                        Message::Share(serial, start, Secret::new(author.0).share(b"other"))
+                            .encode()
+                }
+                (1, _) => {
+                    post.payload =
+                        [&post.payload[..post.payload.len() - 1], &[rng.u8(..)]].concat().into()
+                }
+                _ => {}
+            }
+            lie != 2
+        });
+        rng.shuffle(&mut town.wire);
+        let has_events = !town.wire.is_empty();
+        // A move that has overtaken an earlier one is sent again.
+        town.peers
+            .iter_mut()
+            .for_each(|it| it.own.has_lost_events |= has_events && it.screen.unsettled() > 0);
+        town.tick();
+
+        let game = shadow(&town, &mut known);
+        let shares = true_shares(&game, &mut rng, |it| statements.insert(it));
+        if !shares.is_empty() {
+            let foreseen = loot_after(&town, game.clone(), &seen[seen.len().saturating_sub(100)..]);
+            for (chest, loot) in loot_after(&town, game, &shares) {
+                let is_new =
+                    !fated.contains_key(&chest) && !statements.is_empty() && !has_recoveries;
+                assert!(
+                    !is_new || !foreseen.contains_key(&chest),
+                    "seed {seed}: chest {chest} was foreseen"
+                );
+                fated.entry(chest).or_insert(loot);
+            }
+        }
+        (0..members).filter(|it| back_at[*it] <= round).for_each(|it| town.work(it, usize::MAX));
+    }
+    town.run_until(|town| {
+        let game = lock(&town.peers[0].screen.desk.tray).game.clone().unwrap();
+        rows(&game, "paid").len() == rows(&game, "loot").len()
+    });
+    town.converge();
+
+    let game = lock(&town.peers[0].screen.desk.tray).game.clone().unwrap();
+    let (loot, mut redrawn) = (rows(&game, "loot"), 0);
+    assert!(
+        has_recoveries || (0..made).all(|it| loot.contains_key(&it.to_string())),
+        "seed {seed}"
+    );
+    for (chest, it) in &loot {
+        assert_eq!(it.as_array().unwrap().len(), 1, "seed {seed}: chest {chest}");
+        let silent = it[0][1].as_array().unwrap().len();
+        assert!(
+            silent > 0 || fated.get(chest) == Some(it),
+            "seed {seed}: chest {chest} has changed"
+        );
+        redrawn += usize::from(silent > 0);
+    }
+    let modules = town.modules.clone();
+    let mut replay =
+        Replay::new(load, &town.world, None, Box::new(move |id| modules.get(&id).cloned()));
+    town.log.iter().for_each(|it| drop(replay.apply(it).unwrap()));
+    assert_eq!(
+        rows(&Game::decode(&replay.snapshot().unwrap()).unwrap(), "loot"),
+        loot,
+        "seed {seed}"
+    );
+    (loot.len(), redrawn)
+}
+
+#[test]
+fn under_kills_and_lies_each_chest_opens_once_unforeseen_and_as_fated_unless_dealers_are_named() {
+    let seeds = std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap());
+    let (opened, redrawn): (Vec<_>, Vec<_>) = (0..seeds).map(open_chests_at_random).unzip();
+    let [opened, redrawn] = [opened, redrawn].map(|it| it.into_iter().sum::<usize>());
+    assert!(0 < redrawn && redrawn < opened / 2, "{redrawn} of {opened} started again");
+}
+
+#[test]
+fn a_script_draws_at_once_and_its_dice_are_even() {
+    let ann = PeerId([1; 32]);
+    let open = |it| Step::Play(ann, format!(r#"["open",{it}]"#).into());
+    let steps = Vec::from_iter((0..3000).map(open).chain([Step::Wait(Duration::from_secs(1))]));
+    let played = run_script(load, &CHESTS[0], None, &steps).unwrap();
+    let mut faces = [0; 6];
+    for news in &played.news {
+        if let News::Told(json) = news {
+            faces[serde_json::from_slice::<(i32, usize)>(json).unwrap().1 - 1] += 1;
+        }
+    }
+    assert_eq!(faces.iter().sum::<usize>(), 3000 + 3000 / 7);
+    assert!(faces.iter().all(|it| (490..650).contains(it)), "{faces:?}");
+}
