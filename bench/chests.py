@@ -1,21 +1,18 @@
 #!/usr/bin/env python3
 """Times chests among real daemons with default settings, from the call to the news of what a chest held.
 
-    bench/chests.py target/release/murmuration [--members 1 2 3 7] [--rate 20] [--seconds 20] [--round-trip-ms 60] [--kill]
+    bench/chests.py target/release/murmuration [--members 1 2 3 7] [--rate 20] [--seconds 20] [--kill]
 
 Chests are opened on a Poisson schedule, at the members in turn. The first chest, which elects the dealers, is timed
 apart. With --kill, the last member opens none and is killed halfway. Every member must end with the same state.
-
-It needs Linux, `unshare`, `ip` and `tc`.
+The daemons use the loopback address, with no added delay.
 """
 
 import argparse
 import http.client
 import json
-import os
 import random
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -97,20 +94,8 @@ def main() -> None:
     parser.add_argument("--members", type=int, nargs="+", default=[1, 2, 3, 7])
     parser.add_argument("--rate", type=float, default=20)
     parser.add_argument("--seconds", type=float, default=20)
-    parser.add_argument("--round-trip-ms", type=int, default=60)
     parser.add_argument("--kill", action="store_true")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if not options.inside:
-        os.execvp("unshare", ["unshare", "-rn", sys.executable, *sys.argv, "--inside"])
-    # Only the peers' own packets are delayed, and not the calls of their API.
-    for line in (
-        "ip link set lo up",
-        "tc qdisc add dev lo root handle 1: prio bands 4",
-        f"tc qdisc add dev lo parent 1:4 netem delay {options.round_trip_ms / 2}ms limit 100000",
-        "tc filter add dev lo parent 1: protocol ip u32 match ip protocol 17 0xff flowid 1:4",
-    ):
-        subprocess.run(line.split(), check=True)
     for members in options.members:
         with tempfile.TemporaryDirectory() as name:
             folder = Path(name)

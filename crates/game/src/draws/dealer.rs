@@ -39,7 +39,7 @@ struct Seen {
 enum Duty {
     Sign(u64, [u8; 32]),
     Apply(u64),
-    Call(u64),
+    Check,
 }
 
 /// The members' keys, which it asks for only if it needs them.
@@ -72,16 +72,18 @@ impl Dealer {
                 continue;
             };
             let mut duties = shares_owed(replica, self.id);
-            let (place, is_heeded) =
-                (panel.place_for(world, self.id, now_ms), panel.heeds(world, self.id, now_ms));
-            let is_likely = || is_likely(&panel, self.id, link.members(), world, now_ms);
-            if place.is_some() && is_likely() {
-                duties.insert(Duty::Apply(panel.term));
-            } else if is_heeded && last.is_none_or(|it| it.2 != at.2) {
-                // A seat that is left empty would hold up a draw as soon as a second dealer failed.
-                let is_due =
-                    if panel.is_dealer(self.id) { roster.lacks_any(&panel) } else { is_likely() };
-                duties.extend(is_due.then_some(Duty::Call(panel.term)));
+            if panel.place_for(world, self.id, now_ms).is_some()
+                && is_likely(&panel, self.id, link.members(), world, now_ms)
+            {
+                duties.insert(Duty::Apply(panel.since_ms));
+            }
+            // In a quiet game nothing else would show that a dealer has gone, and a second would then hold up a draw.
+            if panel.is_dealer(self.id)
+                && last.is_none_or(|it| it.2 != at.2)
+                && replica.record.draws().next().is_none()
+                && roster.lacks_any(&panel)
+            {
+                duties.insert(Duty::Check);
             }
             for duty in duties.difference(&seen.duties) {
                 let message = match *duty {
@@ -91,7 +93,7 @@ impl Dealer {
                     Duty::Apply(_) => {
                         Message::Application(self.secret.key(), self.secret.prove(&self.id.0))
                     }
-                    Duty::Call(term) => Message::Call(term),
+                    Duty::Check => Message::Check,
                 };
                 posts.push(Post { topic: replica.topic.clone(), payload: message.encode() });
             }

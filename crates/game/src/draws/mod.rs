@@ -27,8 +27,8 @@ use crate::record::{Kind, Record, key, pack};
 use crate::replica::{Replica, Stage};
 use crate::timers::Timer;
 
-/// A dealer's share is overdue after this long. An idle world may take 1.6 s of it to show the dealer the draw.
-const PATIENCE_MS: u64 = 3_000;
+/// A dealer's share is overdue after this long. A stall can take 3.2 s of it, and an idle world 1.6 s.
+const PATIENCE_MS: u64 = 5_000;
 /// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps. A
 /// draw takes a member about 2 ms.
 const PACE: (u64, u64) = (25, 8);
@@ -42,8 +42,8 @@ pub(crate) enum Message {
     Share(u64, [u8; 8], Share),
     /// With the proof of that key.
     Application(Key, Share),
-    /// Asks for an election after the one with this number.
-    Call(u64),
+    /// A dealer asks for a draw, to show that another has gone.
+    Check,
 }
 
 /// What makes a draw's statement one that nobody has signed before, even after a recovery or a rescue.
@@ -56,7 +56,7 @@ enum Stamp {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Purpose {
     Wishes,
-    /// It waits for every signer, so one honest one keeps it secret.
+    /// It waits for the whole list, so one honest one keeps it secret.
     Lot,
     /// It has its value, and is kept to see who stays silent.
     Done,
@@ -75,8 +75,6 @@ struct Draw {
     statement: [u8; 32],
     purpose: Purpose,
     answers: Vec<(Seat, Answer)>,
-    /// That of the panel, unless an election was on.
-    term: Option<u64>,
     is_overdue: bool,
 }
 
@@ -259,8 +257,8 @@ impl Replica {
     /// Opens a draw for wishes, unless they must wait for dealers or for their turn.
     fn begin_dealing(&mut self, world: &World, mut pace: Pace, stamp: Stamp) -> Option<u64> {
         let (panel, now_ms) = (self.record.panel().unwrap_or_default(), self.head.time_ms);
-        if panel.dealers().is_empty() || panel.has_expired(now_ms) {
-            self.call_election(world, &[], stamp);
+        if panel.needs_election(now_ms) {
+            self.call_election(world, stamp);
         }
         let each_ms = PACE.0 * self.head.pools.shares();
         let turn_ms = pace.busy_until_ms.saturating_sub(PACE.1 * each_ms);
@@ -284,7 +282,6 @@ impl Replica {
             statement: blake3::derive_key("murmuration draw", &pack(&named)),
             purpose,
             answers: seats.iter().map(|it| (*it, Answer::Awaited)).collect(),
-            term: self.record.panel().filter(|it| !it.is_electing()).map(|it| it.term),
             is_overdue: false,
         };
         self.record.put(&draw_key(serial), &draw);
@@ -293,7 +290,7 @@ impl Replica {
 
     /// Takes an event that only members may publish.
     pub fn dealers_event(&mut self, stage: &mut Stage, event: &Event) -> Result<(), Halt> {
-        let (id, world, now_ms) = (event.id.broadcaster, stage.world, self.head.time_ms);
+        let (id, world) = (event.id.broadcaster, stage.world);
         match Message::decode(&event.payload) {
             Some(Message::Share(serial, start, share)) => {
                 self.take_share(stage, (serial, start), id, share)?
@@ -301,13 +298,12 @@ impl Replica {
             Some(Message::Application(key, proof)) => {
                 self.take_application(world, Seat { id, key }, proof)
             }
-            Some(Message::Call(term)) => {
-                let panel = self.record.panel();
-                if panel.is_some_and(|it| it.term == term && it.heeds(world, id, now_ms)) {
-                    self.call_election(world, &[], event.id.timestamp.into());
+            Some(Message::Check) if self.record.panel().is_some_and(|it| it.is_dealer(id)) => {
+                if self.record.draws().next().is_none() {
+                    self.begin_dealing(world, self.pace(), event.id.timestamp.into());
                 }
             }
-            None => {}
+            _ => {}
         }
         Ok(())
     }
@@ -334,7 +330,8 @@ impl Replica {
         if value.is_some() {
             draw.purpose = Purpose::Done;
         }
-        if value.is_some() && draw.is_overdue {
+        let awaits_none = draw.is_overdue || draw.silent().next().is_none();
+        if draw.purpose == Purpose::Done && awaits_none {
             self.record.0.delete(&draw_key(serial));
         } else {
             self.record.put(&draw_key(serial), &draw);
@@ -370,18 +367,17 @@ impl Replica {
         let stamp = Stamp::Timer(self.head.time_ms);
         match self.record.get::<Draw>(&draw_key(serial)) {
             Some(draw) if draw.purpose == Purpose::Lot => self.draw_lot(serial, draw),
-            Some(mut draw) if draw.purpose == Purpose::Wishes => {
-                // It can still end as it would have, until new dealers are seated.
-                draw.is_overdue = true;
-                draw.check();
-                self.record.put(&draw_key(serial), &draw);
-                self.call_election(world, &Vec::from_iter(draw.silent()), stamp);
-            }
-            Some(draw) => {
-                self.record.0.delete(&draw_key(serial));
+            Some(mut draw) => {
+                if draw.purpose == Purpose::Wishes {
+                    draw.is_overdue = true;
+                    draw.check();
+                    self.record.put(&draw_key(serial), &draw);
+                } else {
+                    self.record.0.delete(&draw_key(serial));
+                }
                 let silent = Vec::from_iter(draw.silent());
-                if !silent.is_empty() && self.record.panel().map(|it| it.term) == draw.term {
-                    self.call_election(world, &silent, stamp);
+                if !silent.is_empty() {
+                    self.unseat(world, &silent, stamp);
                 }
             }
             None => self.close_election(),

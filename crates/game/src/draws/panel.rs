@@ -1,4 +1,5 @@
-//! Who deals. An election draws a *lot*, takes applications for a while, and seats those whom the lot ranks first.
+//! Who deals. An election draws a *lot*, takes applications for a while, and lists those whom the lot ranks first.
+//! A silent dealer's seat goes to the next on that list, so a cheater cannot bring about an election by keeping silent.
 
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{PeerId, World};
@@ -10,14 +11,16 @@ use crate::record::{Kind, Record, key, pack};
 use crate::replica::Replica;
 
 /// All but one of the dealers can foresee a draw, and any two can hold it up. Journal 6500 has the chances.
-pub(crate) const DEALERS: usize = 5;
-/// The dealers and their runners-up sign the next lot, so that cheaters who win one election cannot fix the next.
-const SIGNERS: usize = 12;
-/// Applications are taken for this long after the first, which is three times the aim for a delivery's p99.
+const DEALERS: usize = 5;
+/// The whole list signs the next lot, so that cheaters who win one election cannot fix the next.
+const LISTED: usize = 12;
+/// The winners are seated this long after the first application, which is three times the aim for a delivery's p99.
 const WINDOW_MS: u64 = 1_500;
-/// The first draw after this long calls an election, since cheaters would never leave by themselves.
-const TERM_MS: u64 = 600_000;
-/// A dealer whose silence has undone a draw sits out this long. A guess, since it may only have crashed.
+/// An application still takes its rank this long afterwards, in case a stall has let only cheaters' through.
+const LATE_MS: u64 = 10_000;
+/// The first draw after this long calls an election, since honest dealers leave and cheaters stay.
+const TERM_MS: u64 = 300_000;
+/// A member sits out this long if its silence has undone a draw, or its key is false. A guess, since it may have crashed.
 const BAR_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,12 +31,12 @@ pub(crate) struct Seat {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Panel {
-    /// In the order of their ranks. The first are the dealers.
-    signers: Vec<Seat>,
-    /// How many elections have been called.
-    pub term: u64,
+    /// The dealers, and then their runners-up.
+    list: Vec<Seat>,
+    /// Once the list has been full, its free places are not given to whoever asks first.
+    was_full: bool,
     lot: [u8; 32],
-    /// When the lot was drawn.
+    /// When the lot was drawn, or once its election is over, when that ended.
     pub since_ms: u64,
     election: Election,
     /// Each with the time at which it may deal again.
@@ -47,8 +50,8 @@ enum Election {
     /// Its lot is being drawn.
     Called,
     Open {
-        /// The best so far by rank, each with the proof of its key.
-        applicants: Vec<(Seat, Share)>,
+        /// The next list so far.
+        applicants: Vec<Seat>,
         closes_ms: Option<u64>,
     },
 }
@@ -62,19 +65,30 @@ impl Record {
     fn put_panel(&mut self, panel: &Panel) {
         self.put(&key(Kind::Panel, &[]), panel);
     }
+
+    /// Bars the dealers who have let a draw fail, and has the wishes that need them wait for another.
+    fn give_up_overdue_draws(&mut self, panel: &mut Panel, now_ms: u64) {
+        self.overdue_dealers().into_iter().for_each(|it| panel.bar(it, now_ms));
+        self.take_back_draws(|id| panel.is_barred(id, now_ms));
+    }
 }
 
 impl Panel {
     pub fn dealers(&self) -> &[Seat] {
-        &self.signers[..self.signers.len().min(DEALERS)]
+        &self.list[..self.list.len().min(DEALERS)]
+    }
+
+    pub fn is_dealer(&self, id: PeerId) -> bool {
+        self.dealers().iter().any(|it| it.id == id)
     }
 
     pub fn is_electing(&self) -> bool {
         !matches!(self.election, Election::Over)
     }
 
-    pub fn is_dealer(&self, id: PeerId) -> bool {
-        self.dealers().iter().any(|it| it.id == id)
+    pub fn needs_election(&self, now_ms: u64) -> bool {
+        self.list.len() < if self.was_full { DEALERS } else { 1 }
+            || now_ms.saturating_sub(self.since_ms) >= TERM_MS
     }
 
     /// The lower the better.
@@ -82,50 +96,50 @@ impl Panel {
         u64::from_le_bytes(prefix(blake3::keyed_hash(&self.lot, &id.0).as_bytes()))
     }
 
-    pub fn is_barred(&self, id: PeerId, now_ms: u64) -> bool {
+    fn is_barred(&self, id: PeerId, now_ms: u64) -> bool {
         self.barred.iter().any(|it| it.0 == id && now_ms < it.1)
     }
 
-    fn is_eligible(&self, world: &World, id: PeerId, now_ms: u64) -> bool {
-        (world.voters.is_empty() || world.voters.contains(&id)) && !self.is_barred(id, now_ms)
+    fn bar(&mut self, id: PeerId, now_ms: u64) {
+        self.barred.retain(|it| it.0 != id && now_ms < it.1);
+        self.barred.push((id, now_ms.saturating_add(BAR_MS)));
+        self.list.retain(|it| it.id != id);
+        if let Election::Open { applicants, .. } = &mut self.election {
+            applicants.retain(|it| it.id != id);
+        }
     }
 
     /// The place that an application would take now.
     pub fn place_for(&self, world: &World, id: PeerId, now_ms: u64) -> Option<usize> {
-        let Election::Open { applicants, .. } = &self.election else { return None };
-        let is_new = applicants.iter().all(|it| it.0.id != id);
-        let place = applicants.partition_point(|it| self.rank(it.0.id) <= self.rank(id));
-        (is_new && place < SIGNERS && self.is_eligible(world, id, now_ms)).then_some(place)
-    }
-
-    /// Whether a member may call an election. It may if it deals, or would have won a seat in the last one.
-    pub fn heeds(&self, world: &World, id: PeerId, now_ms: u64) -> bool {
-        let last = self.signers.get(DEALERS - 1);
-        !self.is_electing()
-            && self.is_eligible(world, id, now_ms)
-            && last.is_none_or(|it| self.rank(id) <= self.rank(it.id))
-    }
-
-    pub fn has_expired(&self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.since_ms) >= TERM_MS
+        let (list, is_ranked) = match &self.election {
+            Election::Open { applicants, .. } => (applicants, true),
+            Election::Over if now_ms < self.since_ms.saturating_add(LATE_MS) => (&self.list, true),
+            Election::Over if !self.was_full => (&self.list, false),
+            _ => return None,
+        };
+        let is_eligible = (world.voters.is_empty() || world.voters.contains(&id))
+            && !self.is_barred(id, now_ms)
+            && list.iter().all(|it| it.id != id);
+        let is_worse = |it: &Seat| is_ranked && self.rank(it.id) > self.rank(id);
+        let place = is_eligible.then(|| list.iter().position(is_worse).unwrap_or(list.len()));
+        place.filter(|it| *it < LISTED)
     }
 }
 
 impl Replica {
-    /// Calls an election, unless one is on. Its lot does not wait for the `silent`.
-    pub(super) fn call_election(&mut self, world: &World, silent: &[PeerId], stamp: Stamp) {
+    /// Calls an election, unless one is on.
+    pub(super) fn call_election(&mut self, world: &World, stamp: Stamp) {
         let mut panel = self.record.panel().unwrap_or_default();
         if panel.is_electing() {
             return;
         }
-        (panel.election, panel.term) = (Election::Called, panel.term.wrapping_add(1));
+        panel.election = Election::Called;
         self.record.put_panel(&panel);
-        panel.signers.retain(|it| !silent.contains(&it.id));
-        if panel.signers.is_empty() {
+        if panel.list.is_empty() {
             // With nobody to sign it, the lot can only be hard to know long before.
             self.open_election(&pack(&self.head));
         } else {
-            self.open_draw(world, &panel.signers, Purpose::Lot, stamp);
+            self.open_draw(world, &panel.list, Purpose::Lot, stamp);
         }
     }
 
@@ -139,42 +153,45 @@ impl Replica {
 
     pub(super) fn take_application(&mut self, world: &World, seat: Seat, proof: Share) {
         let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
-        let place = panel.place_for(world, seat.id, now_ms);
-        if let (Some(place), Election::Open { applicants, closes_ms }) =
-            (place, &mut panel.election)
-        {
-            applicants.insert(place, (seat, proof));
-            applicants.truncate(SIGNERS);
+        let Some(place) = panel.place_for(world, seat.id, now_ms) else { return };
+        if !seat.key.is_proved(&seat.id.0, &proof) {
+            panel.bar(seat.id, now_ms);
+        } else if let Election::Open { applicants, closes_ms } = &mut panel.election {
+            applicants.insert(place, seat);
+            applicants.truncate(LISTED);
             if closes_ms.is_none() {
                 self.wake_at(*closes_ms.insert(now_ms.saturating_add(WINDOW_MS)));
             }
+        } else {
+            panel.list.insert(place, seat);
+            panel.list.truncate(LISTED);
+            panel.was_full |= panel.list.len() == LISTED;
+        }
+        self.record.put_panel(&panel);
+    }
+
+    /// Seats the applicants, if their time is over.
+    pub(super) fn close_election(&mut self) {
+        let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
+        let Election::Open { applicants, closes_ms } = &mut panel.election else { return };
+        if closes_ms.take_if(|it| *it <= now_ms).is_some() {
+            (panel.was_full, panel.list) = (applicants.len() == LISTED, std::mem::take(applicants));
+            (panel.election, panel.since_ms) = (Election::Over, now_ms);
+            self.record.give_up_overdue_draws(&mut panel, now_ms);
             self.record.put_panel(&panel);
         }
     }
 
-    /// Seats the applicants if their time is over, and starts again the draws that the old dealers have held up.
-    pub(super) fn close_election(&mut self) {
+    /// Takes silent dealers off the list. If that leaves nobody, they can still end their draws until others are elected.
+    pub(super) fn unseat(&mut self, world: &World, silent: &[PeerId], stamp: Stamp) {
         let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
-        let applicants = match &mut panel.election {
-            Election::Open { applicants, closes_ms }
-                if closes_ms.is_some_and(|it| it <= now_ms) =>
-            {
-                *closes_ms = None;
-                std::mem::take(applicants)
-            }
-            _ => return,
-        };
-        let silent = self.record.overdue_dealers();
-        panel.barred.retain(|it| now_ms < it.1 && !silent.contains(&it.0));
-        panel.barred.extend(silent.into_iter().map(|it| (it, now_ms.saturating_add(BAR_MS))));
-        let is_fit = |(seat, proof): &(Seat, Share)| {
-            !panel.is_barred(seat.id, now_ms) && seat.key.is_proved(&seat.id.0, proof)
-        };
-        let signers = Vec::from_iter(applicants.into_iter().filter(is_fit).map(|it| it.0));
-        if !signers.is_empty() {
-            (panel.signers, panel.election) = (signers, Election::Over);
-            self.record.take_back_draws(|id| panel.is_barred(id, now_ms));
+        panel.list.retain(|it| !silent.contains(&it.id));
+        if !panel.list.is_empty() {
+            self.record.give_up_overdue_draws(&mut panel, now_ms);
         }
         self.record.put_panel(&panel);
+        if panel.needs_election(now_ms) {
+            self.call_election(world, stamp);
+        }
     }
 }

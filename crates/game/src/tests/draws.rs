@@ -70,7 +70,7 @@ fn accounts(peers: &[usize]) -> Value {
 fn a_world_that_never_draws_has_no_events_of_dealers_and_ignores_any() {
     let mut town = town_of(3);
     let secret = Secret::new([1; 32]);
-    for message in [Message::Call(0), Message::Application(secret.key(), secret.prove(&[1; 32]))] {
+    for message in [Message::Check, Message::Application(secret.key(), secret.prove(&[1; 32]))] {
         town.push(PeerId([1; 32]), message.encode().into());
     }
     (0..100).for_each(|_| town.round());
@@ -111,11 +111,47 @@ fn two_silent_dealers_start_a_draw_again_are_named_and_sit_out_a_minute() {
     let mut town = town_of(4);
     open_without(&mut town, 0, 0, &[]);
     let (rounds, named) = open_without(&mut town, 0, 1, &[2, 3]);
-    assert!((45..55).contains(&rounds) && named == accounts(&[2, 3]), "{rounds} {named}");
+    assert!((50..55).contains(&rounds) && named == accounts(&[2, 3]), "{rounds} {named}");
     (0..550).for_each(|_| town.round());
     assert_eq!(dealers(&town, 0).len(), 2);
     (0..100).for_each(|_| town.round());
     assert_eq!(dealers(&town, 0).len(), 4);
+}
+
+#[test]
+fn a_term_ends_in_an_election_that_delays_no_chest_and_cheaters_who_apply_first_are_overtaken() {
+    let mut town = town_of(14);
+    open_without(&mut town, 0, 0, &[]);
+    let before = dealers(&town, 0);
+    town.time += Duration::from_secs(300);
+    assert_eq!(open_without(&mut town, 0, 1, &[]), (2, json!([])));
+    // All but the worst five are cut off for the whole of the election's window.
+    let panel = town.peers[0].screen.view.replica.as_ref().unwrap().record.panel().unwrap();
+    let mut ranked = Vec::from_iter(0..14);
+    ranked.sort_by_key(|it| panel.rank(PeerId([*it as u8 + 1; 32])));
+    let held = Vec::from_iter(
+        town.wire.extract_if(.., |it| ranked[..9].contains(&(usize::from(it.0.0[0]) - 1))),
+    );
+    (0..32).for_each(|_| round_without(&mut town, &ranked[..9]));
+    assert_eq!(dealers(&town, ranked[9]), ranked[9..]);
+    town.wire.extend(held);
+    assert_eq!(open_without(&mut town, 0, 2, &[]), (2, json!([])));
+    assert!(dealers(&town, 0) == ranked[..5] && before != ranked[..5]);
+}
+
+#[test]
+fn a_lone_dealer_that_comes_back_after_any_time_gives_the_same_loot() {
+    let [prompt, late] = [0, 900].map(|rounds| {
+        let mut town = town_of(1);
+        open_without(&mut town, 0, 0, &[]);
+        open(&mut town, 0, 1);
+        town.work(0, usize::MAX);
+        town.restart(0, &Opening::default(), 1);
+        (0..=rounds).for_each(|_| town.tick());
+        (0..3).for_each(|_| town.round());
+        town.read(0, &["loot", "1"])
+    });
+    assert!(prompt == late && prompt.is_array());
 }
 
 #[test]
@@ -136,10 +172,10 @@ fn dealers_that_leave_and_members_that_come_are_seen_to_before_the_next_chest() 
     let mut town = town_of(2);
     open_without(&mut town, 0, 0, &[]);
     town.peers.pop();
-    (0..70).for_each(|_| town.round());
+    (0..65).for_each(|_| town.round());
     assert_eq!(open_without(&mut town, 0, 1, &[]), (2, json!([])));
     (2..=3).for_each(|it| _ = town.join(it));
-    (0..50).for_each(|_| town.round());
+    (0..3).for_each(|_| town.round());
     assert_eq!(dealers(&town, 0).len(), 3);
 }
 
@@ -253,14 +289,14 @@ fn open_chests_at_random(seed: u64) -> (usize, usize) {
     // Every share that anyone has made, each statement, and what each chest held in the first draw that it was in.
     let (mut seen, mut statements, mut fated, mut known) =
         (Vec::new(), BTreeSet::new(), BTreeMap::new(), None);
-    for round in 0..300 {
+    for round in 0..340 {
         let (peer, is_calm) = (rng.usize(..members), round >= 220);
         match rng.u8(..60) {
             _ if is_calm => {}
             0..10 => (0..rng.usize(1..5)).for_each(|_| open(&mut town, peer, (made, made += 1).0)),
             10..12 => {
                 town.restart(peer, &opening(peer), rng.u64(..));
-                back_at[peer] = round + [1, 5, 70][rng.usize(..3)];
+                back_at[peer] = round + [1, 5, 80][rng.usize(..3)];
             }
             12 => {
                 town.wire.retain(|_| rng.bool());
@@ -359,7 +395,7 @@ fn open_chests_at_random(seed: u64) -> (usize, usize) {
 
 #[test]
 fn under_kills_and_lies_each_chest_opens_once_unforeseen_and_as_fated_unless_dealers_are_named() {
-    let seeds = std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap());
+    let seeds = std::env::var("SEEDS").map_or(5, |it| it.parse().unwrap());
     let (opened, redrawn): (Vec<_>, Vec<_>) = (0..seeds).map(open_chests_at_random).unzip();
     let [opened, redrawn] = [opened, redrawn].map(|it| it.into_iter().sum::<usize>());
     assert!(0 < redrawn && redrawn < opened / 2, "{redrawn} of {opened} started again");
