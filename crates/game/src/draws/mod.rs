@@ -169,8 +169,8 @@ impl Record {
         open.map(|(serial, it)| (serial, it.statement, dealers(&it))).collect()
     }
 
-    fn has_waiting_wishes(&self) -> bool {
-        self.0.prefixed(&wish_key(WAITING, &[])).next().is_some()
+    fn has_wishes(&self, draw: u64) -> bool {
+        self.0.prefixed(&wish_key(draw, &[])).next().is_some()
     }
 
     fn take_wishes(&mut self, draw: u64) -> Vec<([u8; 8], Wish)> {
@@ -238,7 +238,7 @@ impl Replica {
     }
 
     fn deal(&mut self, world: &World, stamp: Stamp) {
-        if !self.record.has_waiting_wishes() {
+        if !self.record.has_wishes(WAITING) {
             return;
         }
         let (pace, Self { head, .. }) = (self.pace(), &*self);
@@ -358,7 +358,7 @@ impl Replica {
 
     /// Fires the wishes that wait, with a value that anyone can foresee. Returns whether there were any.
     pub fn pretend_to_draw(&mut self, stage: &mut Stage) -> Result<bool, Halt> {
-        let has_wishes = self.record.has_waiting_wishes();
+        let has_wishes = self.record.has_wishes(WAITING);
         self.grant_wishes(stage, WAITING, [0; 32]).map(|()| has_wishes)
     }
 
@@ -368,7 +368,7 @@ impl Replica {
         match self.record.get::<Draw>(&draw_key(serial)) {
             Some(draw) if draw.purpose == Purpose::Lot => self.draw_lot(serial, draw),
             Some(mut draw) => {
-                if draw.purpose == Purpose::Wishes {
+                if self.record.has_wishes(serial) {
                     draw.is_overdue = true;
                     draw.check();
                     self.record.put(&draw_key(serial), &draw);
