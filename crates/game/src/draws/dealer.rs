@@ -115,7 +115,7 @@ fn is_likely(panel: &Panel, id: PeerId, members: usize, world: &World, now_ms: u
     let rivals = if world.voters.is_empty() { members } else { world.voters.len() };
     let widenings = (now_ms.saturating_sub(panel.since_ms) / WIDEN_MS).min(32);
     let wanted = APPLICANTS << if panel.is_electing() { widenings } else { 0 };
-    u128::from(panel.rank(id)) * rivals as u128 >> u64::BITS < u128::from(wanted)
+    (u128::from(panel.rank(id)) * rivals as u128) >> u64::BITS < u128::from(wanted)
 }
 
 impl Roster<'_> {

@@ -298,10 +298,11 @@ impl Replica {
             Some(Message::Application(key, proof)) => {
                 self.take_application(world, Seat { id, key }, proof)
             }
-            Some(Message::Check) if self.record.panel().is_some_and(|it| it.is_dealer(id)) => {
-                if self.record.draws().next().is_none() {
-                    self.begin_dealing(world, self.pace(), event.id.timestamp.into());
-                }
+            Some(Message::Check)
+                if self.record.panel().is_some_and(|it| it.is_dealer(id))
+                    && self.record.draws().next().is_none() =>
+            {
+                self.begin_dealing(world, self.pace(), event.id.timestamp.into());
             }
             _ => {}
         }

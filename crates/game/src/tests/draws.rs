@@ -211,6 +211,37 @@ fn few_members_of_a_large_world_apply_and_more_if_those_run_no_game() {
     }
 }
 
+#[test]
+fn shares_that_a_recovery_has_given_up_fit_no_later_chest() {
+    let mut town = town_of(3);
+    open_without(&mut town, 0, 0, &[]);
+    let (stands, time) = (town.log.len(), town.time);
+    let loot = [(); 2].map(|()| {
+        town.recover(Position(stands as u64));
+        town.time = time;
+        town.push(PeerId([9; 32]), Bytes::from(r#"["open",1]"#).into());
+        (0..5).for_each(|_| town.round());
+        town.read(0, &["loot", "1"])
+    });
+    assert!(loot[0] != loot[1] && loot.iter().all(Value::is_array), "{loot:?}");
+}
+
+#[test]
+fn topics_share_a_bounded_rate_of_draws_and_lose_no_chest_to_it() {
+    let topics = Vec::from_iter((0..16).map(|it| format!(r#""{it}""#))).join(",");
+    let mut town = Town::new(&chests(&topics));
+    town.join(1);
+    open_without(&mut town, 0, 0, &[]);
+    let before = town.log.len();
+    for chest in 1..=100 {
+        open(&mut town, 0, chest * 35);
+        town.round();
+    }
+    (0..10).for_each(|_| town.round());
+    assert_eq!(town.read(0, &["loot"]).as_object().unwrap().len(), 101);
+    assert!((25..=35).contains(&(town.log.len() - before - 100)), "{}", town.log.len() - before);
+}
+
 /// A game that has taken the whole log, and stands for a cheater that tries events on a copy.
 fn shadow(town: &Town, known: &mut Option<(Bookmark, Game)>) -> Game {
     let stands =
