@@ -49,7 +49,19 @@ Two seats buy one second try for the wishes then open, and cost both seats for t
 
 ## Measured
 
-MEASURED
+These are real daemons with default settings, in `bench/chests.py`: an optimised development build, on loopback with no added delay, and all on two cores of a very busy machine. Each ran once, with the first build's elections. Times are in milliseconds, from the scheduled call.
+
+| Members | Chests a second | A move: p50, p99 | A chest: p50, p99 | Dealers' events a second |
+|---|---|---|---|---|
+| 1 | 20 | 69, 119 | 169, 220 | 8 |
+| 2 | 20 | 18, 45 | 43, 78 | 39 |
+| 3 | 20 | 27, 99 | 60, 183 | 57 |
+| 3 | 300 | 54, 205 | 118, 303 | 122 |
+| 7 | 20 | 75, 226 | 168, 398 | 80 |
+| 5, of which one is killed | 20 | 77, 173 | 183, 330 | 60 |
+
+The first chest of each run took 2.9 to 3.2 s. Half of that is the election's window, and the rest is an idle world's delay in firing its timer.
+A world with rounds of 100 ms has at most about ten draws a second, and so 50 events of dealers, however many chests it opens. No world of over 80 games has been run with draws, even simulated.
 
 ## Deposits
 
