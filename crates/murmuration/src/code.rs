@@ -4,16 +4,12 @@ use std::fmt;
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use murmuration_core::RecoverError;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    CommandError, FileError, LogError, Phase, PublishError, Refused, Rejected, ShowdownError,
-    SnapshotError, StartError, Stopped, Void,
-};
+use crate::{Phase, Refused, Void};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
-const NOT_LIVE_RETRY: Duration = Duration::from_secs(1);
+pub(crate) const NOT_LIVE_RETRY: Duration = Duration::from_secs(1);
 
 /// What went wrong, for programs. New codes are added at the end.
 #[repr(i32)]
@@ -147,98 +143,6 @@ impl Coded for std::io::Error {
     }
 }
 
-impl Coded for FileError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::Exists(_) => ErrorCode::Exists,
-            Self::Invalid { .. } => ErrorCode::InvalidFile,
-            Self::Io { error, .. } => error.code(),
-        }
-    }
-}
-
-impl Coded for LogError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::Full => ErrorCode::DiskFull,
-            Self::Io(error) => error.code(),
-            Self::Damaged { .. }
-            | Self::OldHistoryDamaged { .. }
-            | Self::CheckpointDamaged { .. }
-            | Self::Unlinked { .. }
-            | Self::Shortened { .. }
-            | Self::OtherPeer { .. } => ErrorCode::LogDamaged,
-            Self::Stamp(error) => error.code(),
-            Self::Version(_) => ErrorCode::LogVersion,
-            Self::OutOfOrder => ErrorCode::Bug,
-        }
-    }
-}
-
-impl Coded for StartError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::DirectoryInUse(_) => ErrorCode::DirectoryInUse,
-            Self::AddressInUse(_) => ErrorCode::AddressInUse,
-            Self::OtherWorld(_)
-            | Self::OtherSettings(_)
-            | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
-            Self::OtherRules { .. } => ErrorCode::OtherRules,
-            Self::Module(error) => error.code(),
-            Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
-                ErrorCode::NowhereToStart
-            }
-            Self::AlreadyFounded(_) | Self::AlreadyRunning(_) => ErrorCode::AlreadyFounded,
-            Self::FoundingNotRecorded(error) => error.code(),
-            Self::File(error) => error.code(),
-            Self::Log(error) => error.code(),
-            Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
-            Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
-            Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
-            Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
-            Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
-            Self::BadPublicName(_) => ErrorCode::BadRequest,
-            Self::Network(..) => ErrorCode::AddressUnavailable,
-            Self::Thread(_) => ErrorCode::NoThreads,
-        }
-    }
-}
-
-impl Coded for crate::ModuleError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::NotTheOwner => ErrorCode::BadRequest,
-            Self::NotWebAssembly => ErrorCode::InvalidFile,
-            Self::TooLarge => ErrorCode::TooLarge,
-            Self::NotTheWorlds | Self::NeededToFound => ErrorCode::OtherRules,
-            Self::File(error) => error.code(),
-            Self::Stopped(stopped) => stopped.code(),
-        }
-    }
-}
-
-/// The code says why the peer stopped.
-impl Coded for Stopped {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::Left => ErrorCode::Left,
-            Self::StillNeeded { .. } => ErrorCode::Holding,
-            Self::Shutdown => ErrorCode::ShutDown,
-            Self::WrongWorld(_) => ErrorCode::WrongWorld,
-            Self::Barred(_) => ErrorCode::Barred,
-            Self::Log(error) => error.code(),
-            Self::GivenUp(_) => ErrorCode::GivenUp,
-            Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
-            Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
-            Self::Lost(_) => ErrorCode::Lost,
-            Self::Diverged => ErrorCode::Diverged,
-            Self::Unreadable(_) => ErrorCode::Disk,
-            Self::TooOld => ErrorCode::TooOld,
-            Self::Panicked => ErrorCode::Bug,
-        }
-    }
-}
-
 impl Coded for Refused {
     fn code(&self) -> ErrorCode {
         match self {
@@ -269,80 +173,6 @@ impl Coded for Refused {
                 Some(NOT_LIVE_RETRY)
             }
             Self::TooLarge | Self::KeyReused | Self::Client(_) => None,
-        }
-    }
-}
-
-impl Coded for PublishError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::Refused(refused) => refused.code(),
-            Self::Stopped(_) => ErrorCode::Stopped,
-            Self::Unknown => ErrorCode::Unknown,
-            Self::Skipped => ErrorCode::Skipped,
-        }
-    }
-
-    fn retry_after(&self) -> Option<Duration> {
-        if let Self::Refused(refused) = self { refused.retry_after() } else { None }
-    }
-}
-
-impl Coded for CommandError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::Rejected(
-                Rejected::Forged
-                | Rejected::BadSettings(_)
-                | Rejected::DatedAhead
-                | Rejected::CertifiedLater(_)
-                | Rejected::Barred(_)
-                | Rejected::LastVoter,
-            ) => ErrorCode::BadRequest,
-            Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
-            Self::Rejected(
-                Rejected::NotHolding
-                | Rejected::PeerAhead(_)
-                | Rejected::PeerBack(_)
-                | Rejected::PeerRefuses(_),
-            ) => ErrorCode::NotHolding,
-            Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
-            Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,
-            Self::Stopped(_) => ErrorCode::Stopped,
-            Self::Unknown => ErrorCode::Unknown,
-        }
-    }
-
-    fn retry_after(&self) -> Option<Duration> {
-        matches!(self, Self::Rejected(Rejected::NotLive)).then_some(NOT_LIVE_RETRY)
-    }
-}
-
-impl Coded for SnapshotError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::TooLarge => ErrorCode::TooLarge,
-            Self::NotDelivered(_) => ErrorCode::NotDelivered,
-            Self::Desync(_) => ErrorCode::Desync,
-            Self::Disk(error) if error.code() == ErrorCode::DiskFull => ErrorCode::DiskFull,
-            Self::Disk(_) => ErrorCode::Disk,
-            Self::Stopped(
-                why @ (Stopped::GivenUp(_)
-                | Stopped::UnknownHistory(_)
-                | Stopped::ChecksumNeeded(_)),
-            ) => why.code(),
-            Self::Stopped(_) => ErrorCode::Stopped,
-        }
-    }
-}
-
-impl Coded for ShowdownError {
-    fn code(&self) -> ErrorCode {
-        match self {
-            Self::TooLarge => ErrorCode::TooLarge,
-            Self::NoTimeToReveal => ErrorCode::BadRequest,
-            Self::Lost(_) => ErrorCode::Lost,
-            Self::Stopped(_) => ErrorCode::Stopped,
         }
     }
 }

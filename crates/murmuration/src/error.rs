@@ -4,11 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use murmuration_chain::types::pieces::MAX_BLOB_BYTES;
 use murmuration_core::{
     Barred, Contact, HistoryId, PeerId, Position, RecoverError, Refused, Rejected,
 };
 
+use crate::code::NOT_LIVE_RETRY;
 use crate::{Coded, ErrorCode};
 
 /// Trouble with a world file or a key file.
@@ -354,4 +357,170 @@ pub enum CommandError {
     /// The peer took it, and then stopped or ran out of time.
     #[error("the command has not taken effect yet; look at the peer's status, then try again")]
     Unknown,
+}
+
+/// Why a module was not taken. Nothing has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum ModuleError {
+    /// It is some other kind of file.
+    #[error("the game is no WebAssembly module; give the file that `murmuration game build` makes")]
+    NotWebAssembly,
+    /// It is over the limit.
+    #[error("a module has at most {} MiB; build it for release, or move data out of it", MAX_BLOB_BYTES >> 20)]
+    TooLarge,
+    /// The peer was started with a module that is not its world's.
+    #[error(
+        "this world has never had this module; start the peer without `game`, and have the owner patch \
+         the world with `murmuration game activate`, or host a new world in another directory"
+    )]
+    NotTheWorlds,
+    /// The peer was to found a world whose module it lacks, so that nobody could ever play.
+    #[error("this world names a module that its founder must have; give that file as `game`")]
+    NeededToFound,
+    /// It was to be spread with another key than the owner's.
+    #[error("that key is not the owner's of this world")]
+    NotTheOwner,
+    /// Its file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The peer has stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+impl Coded for FileError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Exists(_) => ErrorCode::Exists,
+            Self::Invalid { .. } => ErrorCode::InvalidFile,
+            Self::Io { error, .. } => error.code(),
+        }
+    }
+}
+
+impl Coded for LogError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Full => ErrorCode::DiskFull,
+            Self::Io(error) => error.code(),
+            Self::Damaged { .. }
+            | Self::OldHistoryDamaged { .. }
+            | Self::CheckpointDamaged { .. }
+            | Self::Unlinked { .. }
+            | Self::Shortened { .. }
+            | Self::OtherPeer { .. } => ErrorCode::LogDamaged,
+            Self::Stamp(error) => error.code(),
+            Self::Version(_) => ErrorCode::LogVersion,
+            Self::OutOfOrder => ErrorCode::Bug,
+        }
+    }
+}
+
+impl Coded for StartError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::DirectoryInUse(_) => ErrorCode::DirectoryInUse,
+            Self::AddressInUse(_) => ErrorCode::AddressInUse,
+            Self::OtherWorld(_)
+            | Self::OtherSettings(_)
+            | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
+            Self::OtherRules { .. } => ErrorCode::OtherRules,
+            Self::Module(error) => error.code(),
+            Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
+                ErrorCode::NowhereToStart
+            }
+            Self::AlreadyFounded(_) | Self::AlreadyRunning(_) => ErrorCode::AlreadyFounded,
+            Self::FoundingNotRecorded(error) => error.code(),
+            Self::File(error) => error.code(),
+            Self::Log(error) => error.code(),
+            Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
+            Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
+            Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
+            Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
+            Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
+            Self::BadPublicName(_) => ErrorCode::BadRequest,
+            Self::Network(..) => ErrorCode::AddressUnavailable,
+            Self::Thread(_) => ErrorCode::NoThreads,
+        }
+    }
+}
+
+impl Coded for ModuleError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::NotTheOwner => ErrorCode::BadRequest,
+            Self::NotWebAssembly => ErrorCode::InvalidFile,
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NotTheWorlds | Self::NeededToFound => ErrorCode::OtherRules,
+            Self::File(error) => error.code(),
+            Self::Stopped(stopped) => stopped.code(),
+        }
+    }
+}
+
+/// The code says why the peer stopped.
+impl Coded for Stopped {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Left => ErrorCode::Left,
+            Self::StillNeeded { .. } => ErrorCode::Holding,
+            Self::Shutdown => ErrorCode::ShutDown,
+            Self::WrongWorld(_) => ErrorCode::WrongWorld,
+            Self::Barred(_) => ErrorCode::Barred,
+            Self::Log(error) => error.code(),
+            Self::GivenUp(_) => ErrorCode::GivenUp,
+            Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
+            Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
+            Self::Lost(_) => ErrorCode::Lost,
+            Self::Diverged => ErrorCode::Diverged,
+            Self::Unreadable(_) => ErrorCode::Disk,
+            Self::TooOld => ErrorCode::TooOld,
+            Self::Panicked => ErrorCode::Bug,
+        }
+    }
+}
+
+impl Coded for PublishError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Refused(refused) => refused.code(),
+            Self::Stopped(_) => ErrorCode::Stopped,
+            Self::Unknown => ErrorCode::Unknown,
+            Self::Skipped => ErrorCode::Skipped,
+        }
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        if let Self::Refused(refused) = self { refused.retry_after() } else { None }
+    }
+}
+
+impl Coded for CommandError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Rejected(
+                Rejected::Forged
+                | Rejected::BadSettings(_)
+                | Rejected::DatedAhead
+                | Rejected::CertifiedLater(_)
+                | Rejected::Barred(_)
+                | Rejected::LastVoter,
+            ) => ErrorCode::BadRequest,
+            Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
+            Self::Rejected(
+                Rejected::NotHolding
+                | Rejected::PeerAhead(_)
+                | Rejected::PeerBack(_)
+                | Rejected::PeerRefuses(_),
+            ) => ErrorCode::NotHolding,
+            Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
+            Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,
+            Self::Stopped(_) => ErrorCode::Stopped,
+            Self::Unknown => ErrorCode::Unknown,
+        }
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        matches!(self, Self::Rejected(Rejected::NotLive)).then_some(NOT_LIVE_RETRY)
+    }
 }

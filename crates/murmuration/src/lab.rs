@@ -2,19 +2,21 @@
 
 use std::path::Path;
 
-pub use murmuration_core::ClockJump;
 use murmuration_core::{Identity, LogIndex, Record};
 
-use crate::disk::data_dir::{DataDir, VOTE_KEY, create_private_dir, plant_secret};
+use crate::disk::data_dir::{DataDir, VOTE_KEY, plant_secret};
 use crate::disk::disk_thread::{DiskHandle, Done};
-use crate::disk::secret_file::write_key;
+use crate::disk::secret_file::{create_private_dir, write_key};
 use crate::disk::stamp::{Stamp, Stamps, Usage};
 use crate::driver::Order;
 use crate::net::Socket;
-#[doc(hidden)]
-pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
 use crate::seam::Transport;
 use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
+
+pub use murmuration_core::ClockJump;
+
+#[doc(hidden)]
+pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
 
 impl Node {
     /// Throws the peer's logical clock off.

@@ -31,6 +31,7 @@
 
 mod clients;
 mod code;
+mod date;
 mod disk;
 mod driver;
 mod error;
@@ -43,6 +44,7 @@ mod log;
 #[doc(hidden)]
 pub mod logging;
 mod migrate;
+mod module_source;
 mod modules;
 mod net;
 mod next_run;
@@ -88,10 +90,11 @@ pub use disk::secret_file::write_secret;
 pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
+pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
 pub use migrate::{Migrated, migrate};
-pub use modules::{MAX_MODULE_BYTES, ModuleError, ModuleSource};
+pub use module_source::{MAX_MODULE_BYTES, ModuleSource};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
@@ -108,8 +111,9 @@ pub use stream::presence::Players;
 pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
+pub use world::contact::NamedContact;
+pub use world::new_roots::NewRoots;
 pub use world::owner::describe_recovery;
-pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
 pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};

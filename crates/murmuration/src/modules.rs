@@ -1,18 +1,19 @@
 //! The modules that hold a world's rules: naming one at a founding, storing them, and fetching them from other peers.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::pieces::MAX_BLOB_BYTES;
 use murmuration_core::{BlobOffer, Identity};
 
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::{ModuleStore, read_bounded};
 use crate::disk::secret_file::{if_present, is_present, write_whole};
 use crate::driver::Order;
+use crate::error::ModuleError;
+use crate::module_source::ModuleSource;
 use crate::node::State;
 use crate::snapshots::{ask, blocking};
 use crate::world::ticket::recertify_host;
@@ -21,81 +22,6 @@ use crate::{FileError, Node, Options, Pending, StartError, Stopped, WORLD_FILE, 
 const OFFER_EVERY: Duration = Duration::from_millis(250);
 /// A peer gives up on a module that was only offered after this long, since the owner may have gone with the only copy.
 const OFFER_LIFE: Duration = Duration::from_secs(600);
-
-/// The largest module of rules.
-pub const MAX_MODULE_BYTES: usize = MAX_BLOB_BYTES;
-
-/// A module of rules, as `murmuration game build` makes it.
-#[derive(Clone)]
-pub enum ModuleSource {
-    /// The file that holds it.
-    File(PathBuf),
-    /// Its bytes.
-    Bytes(Bytes),
-}
-
-impl ModuleSource {
-    /// Its bytes. This checks only their size and that they begin as WebAssembly does.
-    pub fn read(&self) -> Result<Bytes, ModuleError> {
-        let bytes = match self {
-            Self::File(path) => read_bounded(path).map_err(FileError::at(path))?,
-            Self::Bytes(bytes) => bytes.clone(),
-        };
-        if !bytes.starts_with(b"\0asm") {
-            return Err(ModuleError::NotWebAssembly);
-        }
-        (bytes.len() <= MAX_MODULE_BYTES).then_some(bytes).ok_or(ModuleError::TooLarge)
-    }
-}
-
-macro_rules! sources {
-    ($($from:ty => $variant:ident),*) => {$(
-        impl From<$from> for ModuleSource {
-            fn from(source: $from) -> Self {
-                Self::$variant(source.into())
-            }
-        }
-    )*};
-}
-sources!(PathBuf => File, &Path => File, &str => File, Vec<u8> => Bytes, Bytes => Bytes, &'static [u8] => Bytes);
-
-impl std::fmt::Debug for ModuleSource {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::File(path) => path.fmt(f),
-            Self::Bytes(bytes) => write!(f, "Module({} bytes)", bytes.len()),
-        }
-    }
-}
-
-/// Why a module was not taken. Nothing has changed.
-#[derive(Debug, thiserror::Error)]
-pub enum ModuleError {
-    /// It is some other kind of file.
-    #[error("the game is no WebAssembly module; give the file that `murmuration game build` makes")]
-    NotWebAssembly,
-    /// It is over the limit.
-    #[error("a module has at most {} MiB; build it for release, or move data out of it", MAX_MODULE_BYTES >> 20)]
-    TooLarge,
-    /// The peer was started with a module that is not its world's.
-    #[error(
-        "this world has never had this module; start the peer without `game`, and have the owner patch \
-         the world with `murmuration game activate`, or host a new world in another directory"
-    )]
-    NotTheWorlds,
-    /// The peer was to found a world whose module it lacks, so that nobody could ever play.
-    #[error("this world names a module that its founder must have; give that file as `game`")]
-    NeededToFound,
-    /// It was to be spread with another key than the owner's.
-    #[error("that key is not the owner's of this world")]
-    NotTheOwner,
-    /// Its file cannot be read or written.
-    #[error(transparent)]
-    File(#[from] FileError),
-    /// The peer has stopped.
-    #[error(transparent)]
-    Stopped(#[from] Stopped),
-}
 
 impl WorldFile {
     /// Like [`create`](Self::create), for a world that plays by a module. A copy of that is saved as `PATH.wasm`,

@@ -1,7 +1,7 @@
 //! How to run a peer.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::{Certificate, CheckpointId, NamedContact, WorldFile};
@@ -89,11 +89,6 @@ pub struct Options {
     pub publish_timeout: Duration,
     /// Whether the contacts are left from a run whose last rounds a repair has since dropped.
     pub(crate) follows_repair: bool,
-}
-
-/// A path that names the same file after the program has changed its working directory.
-pub(crate) fn anchored(path: &Path) -> Result<PathBuf, crate::FileError> {
-    std::path::absolute(Path::new(".").join(path)).map_err(crate::FileError::at(path))
 }
 
 impl Options {

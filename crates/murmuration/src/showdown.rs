@@ -10,6 +10,7 @@ use bytes::Bytes;
 use murmuration_client::showdown::{BadTerms, Revealed, Showdown, Tally};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::code::{Coded, ErrorCode};
 use crate::publishing::{Batch, Publication, Request};
 use crate::stream::source::Source;
 use crate::{
@@ -213,5 +214,16 @@ async fn insist(calls: mpsc::Sender<Request>, topic: Option<Topic>, payload: Opt
             _ => {}
         }
         tokio::time::sleep(RETRY).await;
+    }
+}
+
+impl Coded for ShowdownError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NoTimeToReveal => ErrorCode::BadRequest,
+            Self::Lost(_) => ErrorCode::Lost,
+            Self::Stopped(_) => ErrorCode::Stopped,
+        }
     }
 }

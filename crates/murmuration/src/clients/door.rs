@@ -17,9 +17,9 @@ use wtransport::config::QuicTransportConfig;
 use wtransport::{Endpoint, ServerConfig};
 
 use super::pipe::{Pipe, web_socket_limits};
+use crate::date::today;
 use crate::forks::Held;
 use crate::lock;
-use crate::world::owner::today;
 
 const TIME_FOR_HANDSHAKE: Duration = Duration::from_secs(5);
 /// With more handshakes under way, a client must first show that its address is its own, which takes a round trip.

@@ -10,16 +10,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::disk::claim::Claim;
+use crate::disk::doubts::Doubts;
 use crate::disk::folder_lock::FolderLock;
 use crate::disk::secret_file::{
-    if_present, is_present, read_key, sync_dir, write_key, write_whole,
+    create_private_dir, if_present, is_present, read_key, sync_dir, write_key, write_whole,
 };
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
 use crate::disk::timed::Timed;
 use crate::log::{self, EventMark, Files, Log, Past, Writer};
 use crate::seam::Disk;
-use crate::stream::judge::Doubts;
 use crate::{FileError, LogError, LogSummary, Options, StartError, random};
 
 /// The file with the secret that signs votes. It lasts from a peer's joining to its leaving.
@@ -321,16 +321,6 @@ pub(crate) fn read_certificate(dir: &Path) -> Result<Option<Certificate>, FileEr
     certificate.map(Some).map_err(|error| FileError::Invalid { path, problem: error.to_string() })
 }
 
-pub(crate) fn create_private_dir(path: &Path) -> Result<(), FileError> {
-    let missing = path.ancestors().take_while(|dir| !matches!(dir.try_exists(), Ok(true))).count();
-    let mut builder = fs::DirBuilder::new();
-    #[cfg(unix)]
-    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(path).map_err(FileError::at(path))?;
-    let mut parents = path.ancestors().skip(1).take(missing);
-    parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir))).map_err(FileError::at(path))
-}
-
 fn secret(data_dir: &Path) -> Result<[u8; 32], FileError> {
     let path = data_dir.join(IDENTITY);
     if !is_present(&path)? {
@@ -378,6 +368,13 @@ pub fn verify_log(data_dir: &Path) -> Result<LogSummary, StartError> {
     let writer = has_key.then(|| dir.writer()).transpose()?;
     let evidence = writer.map(|writer| Evidence::read(data_dir, writer)).transpose()?;
     let synced = evidence.and_then(|it| it.own).map(|stamp| stamp.progress);
-    let is_being_cut = super::repair::is_unfinished(&dir)?;
+    let is_being_cut = is_unfinished(&dir)?;
     Ok(log::verify(&mut dir.files(), writer, synced.filter(|_| !is_being_cut))?)
+}
+
+pub(crate) const PLAN: &str = "repair";
+
+/// Whether a repair was interrupted. The log may then be half cut, until the next start.
+pub(crate) fn is_unfinished(dir: &DataDir) -> Result<bool, FileError> {
+    is_present(&dir.path().join(PLAN))
 }

@@ -10,9 +10,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
 use crate::disk::data_dir::{DataDir, Snapshots};
+use crate::disk::doubts::Doubts;
 use crate::log::{Log, Past};
 use crate::stream::feed::{Cursor, Deliveries};
-use crate::stream::judge::Doubts;
 use crate::{LogError, LogStats, Pending, StartError, Stopped, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one

@@ -9,8 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::{Peer, Round};
 
-use crate::disk::data_dir::create_private_dir;
-use crate::disk::secret_file::write_whole;
+use crate::disk::secret_file::{create_private_dir, write_whole};
 use crate::node::State;
 use crate::{FileError, lock};
 

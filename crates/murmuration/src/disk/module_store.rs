@@ -14,8 +14,7 @@ use murmuration_chain::types::Hash;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::pieces::{BlobIndex, BlobName, MAX_BLOB_BYTES};
 
-use crate::disk::data_dir::create_private_dir;
-use crate::disk::secret_file::{if_present, set_aside, sync_dir, write_whole};
+use crate::disk::secret_file::{create_private_dir, if_present, set_aside, sync_dir, write_whole};
 use crate::disk::snapshot_store::read_at;
 use crate::{FileError, lock};
 

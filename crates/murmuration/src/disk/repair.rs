@@ -11,12 +11,10 @@ use murmuration_chain::parcel::Item;
 use murmuration_core::{Block, Branch, Position, Read, Record, Round, rewind};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::data_dir::DataDir;
-use crate::disk::secret_file::{if_present, is_present};
+use crate::disk::data_dir::{DataDir, PLAN, is_unfinished};
+use crate::disk::secret_file::if_present;
 use crate::disk::{snapshot_store, way_back};
 use crate::{Cause, FileError, Node, Options, StartError, lock, log};
-
-const PLAN: &str = "repair";
 
 /// What a repair did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -135,11 +133,6 @@ fn warn_of_commands(block: &Block) -> bool {
         tracing::warn!("the owner's recovery has given up {command}, so the owner must repeat it");
     }
     !commands.is_empty()
-}
-
-/// Whether a repair was interrupted. The log may then be half cut, until the next start.
-pub(crate) fn is_unfinished(dir: &DataDir) -> Result<bool, FileError> {
-    is_present(&dir.path().join(PLAN))
 }
 
 /// Carries out the plan, if there is one. Each step can be repeated.

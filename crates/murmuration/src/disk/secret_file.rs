@@ -135,3 +135,18 @@ mod tests {
         assert!(write_whole(&at("loop"), b"", true).is_err());
     }
 }
+
+pub(crate) fn create_private_dir(path: &Path) -> Result<(), FileError> {
+    let missing = path.ancestors().take_while(|dir| !matches!(dir.try_exists(), Ok(true))).count();
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(path).map_err(FileError::at(path))?;
+    let mut parents = path.ancestors().skip(1).take(missing);
+    parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir))).map_err(FileError::at(path))
+}
+
+/// A path that names the same file after the program has changed its working directory.
+pub(crate) fn anchored(path: &Path) -> Result<PathBuf, crate::FileError> {
+    std::path::absolute(Path::new(".").join(path)).map_err(crate::FileError::at(path))
+}

@@ -21,8 +21,7 @@ use bytes::Bytes;
 use murmuration_core::delta::Part;
 use murmuration_core::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Position, Snapshot};
 
-use crate::disk::data_dir::create_private_dir;
-use crate::disk::secret_file::{ASIDE, if_present, set_aside, sync_dir};
+use crate::disk::secret_file::{ASIDE, create_private_dir, if_present, set_aside, sync_dir};
 use crate::{FileError, lock};
 
 /// The last byte is the format's version.

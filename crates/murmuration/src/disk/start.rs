@@ -4,13 +4,13 @@ use std::path::Path;
 
 use murmuration_core::{Config, Identity, LogIndex, Output, Peer, Record, Time};
 
+use crate::date::today;
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::ModuleStore;
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
 use crate::log::{self, Log};
 use crate::seam::{Disk, Wrapper};
-use crate::world::owner::today;
 use crate::{Options, StartError, World, random};
 
 /// A locked and checked directory.

@@ -11,11 +11,10 @@ use std::time::Duration;
 use murmuration_core::{Date, Record};
 use tokio::time::Instant;
 
+use crate::date::{is_expired, today};
 use crate::disk::data_dir::DataDir;
 use crate::disk::secret_file::{is_present, write_whole};
 use crate::node::{State, world_name};
-use crate::world::owner::today;
-use crate::world::ticket::is_expired;
 use crate::{CheckpointId, FileError, Mark, NamedContact, Options, Phase, lock};
 
 /// A line for the world and its founding, one for the checkpoint, the date and the mark, and one for each member.

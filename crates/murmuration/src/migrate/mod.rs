@@ -19,9 +19,9 @@ use serde::Serialize;
 use self::old_histories::OldHistories;
 use self::old_log::OldLog;
 use crate::disk::data_dir::DataDir;
+use crate::disk::doubts::Doubts;
 use crate::disk::secret_file::{if_present, read_key, write_key};
 use crate::disk::stamp::{Stamp, Stamps, Usage};
-use crate::stream::judge::Doubts;
 use crate::{
     Bookmark, FileError, HistoryId, OwnerKey, Position, StartError, WORLD_FILE, WorldFile, random,
 };

@@ -9,7 +9,7 @@ use quinn_proto::VarInt;
 use rustls::pki_types::CertificateDer;
 
 use crate::lock;
-use crate::world::owner::{SharedFounding, SharedGate};
+use crate::net::shared::{SharedFounding, SharedGate};
 
 /// A connection is closed with a reason's place in this list, counted from 1.
 const REASONS: [Barred; 5] =

@@ -13,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 use super::certificate_check::Guest;
 use super::channel::{Channel, Kind};
 use super::witnesses::Witness;
-use super::{Far, Packet, Path};
+use crate::net::path::{Far, Packet, Path};
 
 /// How long after opening QUIC keeps its own timing, to repair the handshake's last packets.
 const SETTLING: Duration = Duration::from_secs(2);

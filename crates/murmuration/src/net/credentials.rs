@@ -19,7 +19,7 @@ use rustls::{
     SignatureScheme,
 };
 
-use crate::world::owner::SharedFounding;
+use crate::net::shared::SharedFounding;
 
 /// The name and version of all that is sent on a link. It is part of every code, so that another
 /// version is refused as promptly as another world.

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
 
-use super::Path;
 use super::channel::OVERHEAD_BYTES;
 use super::quic::RELAY_PACKET_BYTES;
+use crate::net::path::Path;
 
 /// An envelope takes 11 bytes.
 const MOST_WHOLE_BYTES: usize = RELAY_PACKET_BYTES as usize - OVERHEAD_BYTES - 11;

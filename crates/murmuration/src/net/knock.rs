@@ -16,7 +16,7 @@ use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{Code, Nonce, Purpose};
-use super::{Host, Path};
+use crate::net::path::{Host, Path};
 use crate::random;
 
 /// The size of a knock, an answer or a refusal, without the IP and UDP headers.

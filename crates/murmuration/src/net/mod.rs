@@ -34,22 +34,19 @@ mod inbox;
 mod knock;
 pub(crate) mod lan;
 mod links;
+mod path;
 mod port_mapping;
 mod quic;
 pub(crate) mod reach;
 mod relay;
 mod router;
 mod scope;
+pub(crate) mod shared;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod upnp;
 mod witnesses;
-
-use std::net::{IpAddr, SocketAddr};
-
-use bytes::Bytes;
-use murmuration_core::PeerId;
 
 pub(crate) use self::credentials::own_version;
 pub(crate) use self::socket::{CHECK_ADDRESS_EVERY, Locator, Socket};
@@ -62,60 +59,3 @@ pub use self::{
     router::Router,
     witnesses::Witness,
 };
-
-/// The first bytes of a key: how relays name their clients. A false match only misroutes packets,
-/// and forging one takes 2⁶⁴ keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Tag([u8; 8]);
-
-impl From<PeerId> for Tag {
-    fn from(id: PeerId) -> Self {
-        Self(std::array::from_fn(|at| id.0[at]))
-    }
-}
-
-/// Who is at the far end of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Far {
-    /// A peer that the core talks to.
-    Peer(PeerId),
-    /// The member that relays at this address, whatever its key.
-    Relay(SocketAddr),
-    /// A member that uses us as a relay.
-    Client(Tag),
-}
-
-/// The way that a connection's packets go. It never changes: a new way is a new connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Path {
-    Direct(SocketAddr),
-    Relayed { relay: SocketAddr, peer: Tag },
-}
-
-/// The machine at the end of a path: a subscriber's address, or one client of the relay there.
-type Host = (IpAddr, Option<Tag>);
-
-impl Path {
-    /// Where its packets go first.
-    fn first_hop(self) -> SocketAddr {
-        let (Self::Direct(addr) | Self::Relayed { relay: addr, .. }) = self;
-        addr
-    }
-
-    fn is_relayed(self) -> bool {
-        matches!(self, Self::Relayed { .. })
-    }
-
-    fn host(self) -> Host {
-        let client = if let Self::Relayed { peer, .. } = self { Some(peer) } else { None };
-        (scope::host(self.first_hop()), client)
-    }
-}
-
-/// A packet to send.
-struct Packet {
-    path: Path,
-    /// Which of this machine's addresses the far end expects it from.
-    source: Option<IpAddr>,
-    bytes: Bytes,
-}

@@ -12,10 +12,10 @@ use quinn_proto::{
 };
 use ring::hmac;
 
-use super::Path;
 use super::credentials::{Invite, Purpose};
 use super::knock::Pass;
-use crate::world::owner::SharedFounding;
+use crate::net::path::Path;
+use crate::net::shared::SharedFounding;
 
 /// Between peers, the size that every path carries.
 const PEER_PACKET_BYTES: u16 = 1200;

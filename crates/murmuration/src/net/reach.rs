@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use super::forwarder::Forwarder;
 use super::scope::Scope;
-use crate::world::roots::look_up;
+use crate::world::contact::look_up;
 use crate::{Options, lock};
 
 /// A port is asked for again this often, which also notices a new public address.

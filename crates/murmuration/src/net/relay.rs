@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Tag;
+use crate::net::path::Tag;
 
 /// The budget is handed out this often, which is also the longest burst that it allows.
 const PERIOD: Duration = Duration::from_millis(250);

@@ -16,9 +16,9 @@ use super::homes::{ASK_EVERY, Homes};
 use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
 use super::scope::Scope;
-use super::{Far, Packet, Path, Tag};
+use crate::net::path::{Far, Packet, Path, Tag};
+use crate::net::shared::{SharedFounding, SharedGate};
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
-use crate::world::owner::{SharedFounding, SharedGate};
 use crate::{NewRoots, Options, WireStats, random};
 
 /// Room for about one batch of packets from the socket.

@@ -21,8 +21,8 @@ use super::port_mapping::PortMapping;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
 use super::scope::Scope;
+use crate::net::shared::{SharedFounding, SharedGate};
 use crate::seam::{Incoming, Transport};
-use crate::world::owner::{SharedFounding, SharedGate};
 use crate::{Options, StartError, WireStats};
 
 /// A second of the reference workload, for when the machine is too busy to run us.

@@ -2,41 +2,15 @@
 //! position can mean more than one event.
 
 use murmuration_core::{Block, Histories, HistoryId, Lineage, Peer, Position, Record};
-use serde::{Deserialize, Serialize};
 
 use crate::disk::data_dir::Snapshots;
 use crate::disk::disk_thread::DiskHandle;
+use crate::disk::doubts::Doubts;
 use crate::{Bookmark, GivenUp, Stopped};
 
 /// A restarted seat votes as one for a window after its hello is sealed, or three if its log is blank. A liar
 /// can do so for ever, so readers wait for only this many such rounds in a row: eight windows.
 const MAX_UNSETTLED_ROUNDS: u64 = 256;
-
-/// Why a position may have had other events, as far as that outlasts the log. This is the file `stream`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Doubts {
-    /// Only release 97098353 gave this a meaning.
-    unused: Option<HistoryId>,
-    /// The first position after which some recovery went on. Nobody passes on a recovery that a later one
-    /// has overruled, so a new log would not hear of it again. Then the last position that a repair dropped.
-    forked: Option<(Position, Position)>,
-    /// The log ended here when its player vouched for it. If it was a backup, a game may have read other
-    /// events at any position, since an earlier backup may have run on too.
-    pub trusted_at: Option<Position>,
-}
-
-impl Doubts {
-    /// The last position that surely stands, of those up to one that this folder has handed out.
-    pub fn standing(&self, position: Position) -> Position {
-        self.forked.filter(|it| position <= it.1).map_or(position, |it| position.min(it.0))
-    }
-
-    /// A recovery went on after `branch`, and a repair has dropped the later positions up to `dropped`.
-    pub fn note_fork(&mut self, branch: Position, dropped: Position) {
-        let (first, last) = self.forked.unwrap_or((branch, dropped));
-        self.forked = Some((first.min(branch), last.max(dropped)));
-    }
-}
 
 /// Judges readers' places by what the peer knows.
 #[derive(Clone, Debug, Default)]

@@ -6,8 +6,8 @@ use murmuration_core::{Amendment, MAX_PAYLOAD_BYTES};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
 
-use crate::world::founding::Place;
-use crate::world::owner::today;
+use crate::date::today;
+use crate::world::world_file::Place;
 use crate::{
     Coded, CommandError, CouncilSettings, ErrorCode, NamedContact, Node, OwnerCommand, OwnerKey,
     Pending, Phase, Settings, World, WorldFile, lock,

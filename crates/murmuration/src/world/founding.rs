@@ -12,8 +12,8 @@
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use murmuration_core::{Cause, Contact, Founding, PeerId};
@@ -25,7 +25,8 @@ use crate::disk::way_back;
 use crate::net::Socket;
 use crate::node::State;
 use crate::seam::{Incoming, Transport};
-use crate::world::roots::look_up;
+use crate::world::contact::look_up;
+use crate::world::world_file::Place;
 use crate::{NamedContact, Node, Options, StartError, WorldFile, lock, random};
 
 /// How long a founder listens for the lasting contacts: time for a few knocks and a handshake.
@@ -33,18 +34,6 @@ const ASKING: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// How often a newcomer reads a file again that lacks the founding.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-
-/// Where a world's founding is to be recorded. Clones of a [`WorldFile`] share it.
-pub(crate) type Home = Arc<Mutex<Place>>;
-
-pub(crate) enum Place {
-    File(PathBuf),
-    /// The world was made in this process and never saved, so no later one can found it. This has the
-    /// founder and the founding, if any, of each world that has been made from it by changing its settings.
-    Memory(Vec<([u8; 32], PeerId, Founding)>),
-    /// It came as text, from a place that cannot be marked.
-    Unknown,
-}
 
 /// Fails if a lasting contact other than `me` shows a founding. A silent one proves nothing, and is let go.
 pub(crate) async fn ask_lasting_contacts(options: &Options, me: PeerId) -> Result<(), StartError> {

@@ -2,8 +2,10 @@
 
 pub(crate) mod amending;
 mod bans;
+pub(crate) mod contact;
 mod fallback;
 pub(crate) mod founding;
+pub(crate) mod new_roots;
 pub(crate) mod owner;
 pub(crate) mod roots;
 pub(crate) mod settings;

@@ -1,15 +1,16 @@
 //! What a world's owner signs, and the driver's part in putting it into effect.
 
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use murmuration_core::{
-    AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
-    Recovery, Revocation, Roll, Roots, Time, Validity, World,
+    AccountProof, Barred, Certificate, Date, OwnerCommand, ParseError, Peer, PeerId, Recovery,
+    Revocation, Roll, Roots, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
+use crate::date::today;
 use crate::driver::Order;
+use crate::net::shared::{SharedFounding, SharedGate};
 use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
@@ -106,10 +107,6 @@ pub fn describe_recovery(roll: &Roll) -> String {
             .into(),
     );
     lines.join("\n")
-}
-
-pub(crate) fn today() -> Date {
-    Date(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl Node {
@@ -221,12 +218,6 @@ impl OwnerTasks {
         self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);
     }
 }
-
-/// The core's latest gate, which the transport checks its links against.
-pub(crate) type SharedGate = Arc<Mutex<Gate>>;
-
-/// The world's founding, once it is known. The transport shows it, and refuses links with any other.
-pub(crate) type SharedFounding = Arc<std::sync::OnceLock<murmuration_core::Founding>>;
 
 /// Whether the world still wants this peer.
 pub(crate) struct Standing {

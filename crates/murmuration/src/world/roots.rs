@@ -4,170 +4,23 @@
 //! the name service can only make a contact unreachable, since the peer that answers must have its key.
 
 use std::collections::HashMap;
-use std::fmt;
 use std::net::SocketAddr;
-use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration_core::Roots;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::WeakUnboundedSender;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::driver::Order;
-use crate::{CheckpointId, Contact, Node, Options, ParseError, PeerId};
+use crate::world::contact::Name;
+use crate::world::new_roots::NewRoots;
+use crate::{Node, PeerId};
 
 /// How often names are looked up again, and how often while one has no address or the peer is not live.
 const REFRESH: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(3);
-
-/// A peer's key and where to find it: a [`Contact`], or `KEY@HOST:PORT` with a host name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct NamedContact {
-    /// It is unresolved if there is a name.
-    pub(crate) contact: Contact,
-    pub(crate) name: Option<Name>,
-}
-
-/// A host and a port.
-pub(crate) type Name = (String, u16);
-
-impl NamedContact {
-    /// The key that must answer.
-    pub fn id(&self) -> PeerId {
-        self.contact.id
-    }
-
-    /// The contact, unless it has a name that must be looked up.
-    pub(crate) fn literal(&self) -> Option<Contact> {
-        self.name.is_none().then_some(self.contact)
-    }
-}
-
-impl From<Contact> for NamedContact {
-    fn from(contact: Contact) -> Self {
-        Self { contact, name: None }
-    }
-}
-
-/// A host name has a letter, so a mistyped IP address is none.
-pub(crate) fn is_host_name(text: &str) -> bool {
-    text.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
-        && text.contains(char::is_alphabetic)
-}
-
-impl FromStr for NamedContact {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        let named = || {
-            let (id, place) = text.split_once('@')?;
-            let (host, port) = place.split_once(':')?;
-            let name = Some((is_host_name(host).then(|| host.to_owned())?, port.parse().ok()?));
-            Some(Self { contact: Contact::unresolved(id.parse().ok()?), name })
-        };
-        text.parse::<Contact>().map(Self::from).or_else(|error| named().ok_or(error))
-    }
-}
-
-impl fmt::Display for NamedContact {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.name {
-            Some((host, port)) => write!(f, "{}@{host}:{port}", self.id()),
-            None => self.contact.fmt(f),
-        }
-    }
-}
-
-impl TryFrom<String> for NamedContact {
-    type Error = ParseError;
-
-    fn try_from(text: String) -> Result<Self, ParseError> {
-        text.parse()
-    }
-}
-
-impl From<NamedContact> for String {
-    fn from(contact: NamedContact) -> Self {
-        contact.to_string()
-    }
-}
-
-/// New roots for a running peer. Each part that is set replaces what the peer had, until it stops.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct NewRoots {
-    /// A checkpoint to believe, as in [`Options::trust`].
-    #[serde(with = "as_text")]
-    pub trust: Option<CheckpointId>,
-    /// The [mark](crate::Ticket::mark) that goes with that.
-    #[serde(with = "as_text", skip_serializing_if = "Option::is_none")]
-    pub mark: Option<crate::Mark>,
-    /// Whether that is [past the period of trust](Options::expired).
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub expired: bool,
-    /// Members to join through, as in [`Options::join`].
-    pub join: Option<Vec<NamedContact>>,
-    /// The [lasting contacts](crate::WorldFile::lasting_contacts) of a newer copy of the world's file.
-    pub lasting_contacts: Option<Vec<NamedContact>>,
-}
-
-/// A checkpoint in the form that a status shows, or a mark in the like.
-mod as_text {
-    use std::str::FromStr;
-
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-
-    use crate::ParseError;
-
-    pub fn serialize<S: Serializer>(it: &Option<impl ToString>, out: S) -> Result<S::Ok, S::Error> {
-        it.as_ref().map(ToString::to_string).serialize(out)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err = ParseError>>(
-        from: D,
-    ) -> Result<Option<T>, D::Error> {
-        let text = Option::<String>::deserialize(from)?;
-        text.map(|text| text.parse().map_err(de::Error::custom)).transpose()
-    }
-}
-
-impl NewRoots {
-    pub(crate) fn of(options: &Options) -> Self {
-        let lasting_contacts = Some(options.world.lasting_contacts.clone());
-        let Options { trust, mark, expired, .. } = *options;
-        Self { trust, mark, expired, join: Some(options.join.clone()), lasting_contacts }
-    }
-
-    fn names(&self) -> Vec<Name> {
-        let all = self.join.iter().chain(&self.lasting_contacts).flatten();
-        all.filter_map(|it| it.name.clone()).collect()
-    }
-
-    fn keys_at(&self, name: &Name) -> impl Iterator<Item = PeerId> {
-        let all = self.join.iter().chain(&self.lasting_contacts).flatten();
-        all.filter(move |it| it.name.as_ref() == Some(name)).map(NamedContact::id)
-    }
-
-    /// The roots for the core, in which a name that has no address yet is an unresolved contact.
-    pub(crate) fn resolved(&self, addresses: &HashMap<Name, SocketAddr>) -> Roots {
-        let resolve = |NamedContact { contact, name }: &NamedContact| {
-            let addr = name.as_ref().and_then(|name| addresses.get(name));
-            addr.map_or(*contact, |&addr| Contact { addr, ..*contact })
-        };
-        Roots {
-            checkpoint: self.trust,
-            mark: self.mark,
-            is_expired: self.expired,
-            lasting_contacts: self.lasting_contacts.iter().flatten().map(resolve).collect(),
-            contacts: self.join.iter().flatten().map(resolve).collect(),
-            nearby: Vec::new(),
-        }
-    }
-}
 
 impl Node {
     /// Gives the peer a checkpoint or other contacts while it runs. A peer that lacks a root of trust
@@ -243,30 +96,12 @@ fn choose(found: Vec<SocketAddr>, last: Option<SocketAddr>, stays: bool) -> Opti
     }
 }
 
-/// The addresses of this name that a socket at `bound` can send to, the likeliest first.
-pub(crate) async fn look_up((host, port): Name, bound: SocketAddr) -> Vec<SocketAddr> {
-    let found = tokio::net::lookup_host((host.as_str(), port)).await;
-    let usable = usable(found.into_iter().flatten(), bound);
-    if usable.is_empty() {
-        tracing::debug!(host, "a contact's name has no address that this peer can dial");
-    }
-    usable
-}
-
-/// A socket on every interface has both versions of IP, and prefers the one that it was told to listen on.
-fn usable(found: impl Iterator<Item = SocketAddr>, bound: SocketAddr) -> Vec<SocketAddr> {
-    let is_other = |it: &SocketAddr| it.is_ipv4() != bound.is_ipv4();
-    let mut usable =
-        Vec::from_iter(found.filter(|it| bound.ip().is_unspecified() || !is_other(it)));
-    usable.sort_by_key(is_other);
-    usable
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicU16, Ordering};
 
     use super::*;
+    use crate::world::contact::{NamedContact, usable};
 
     #[test]
     fn a_contact_has_an_address_or_a_host_name() {

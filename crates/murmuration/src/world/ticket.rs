@@ -8,11 +8,13 @@ use std::time::Duration;
 use murmuration_client::ticket::Layout;
 use murmuration_core::{Date, RecoverError};
 
-use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
-use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
+use crate::date::{is_expired, today};
+use crate::disk::data_dir::{CERTIFICATE, read_certificate};
+use crate::disk::secret_file::{
+    create_private_dir, if_present, is_present, set_aside, write_whole,
+};
 use crate::net::homes::NO_RELAY;
 use crate::node::State;
-use crate::world::owner::today;
 use crate::world::settings::check_same;
 use crate::{
     Address, CheckpointId, Contact, FileError, HistoryId, MAX_CERTIFICATE_LIFE, Mark, NamedContact,
@@ -22,8 +24,6 @@ use crate::{
 
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
 const OTHER_CONTACTS: usize = 3;
-/// The period of trust: past trustees are assumed to keep their vote keys from liars for this long.
-const TRUST_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The world's file, in the data directory of a peer that hosts or has joined with a ticket.
 pub const WORLD_FILE: &str = "world.toml";
 /// What a host relays for guests behind routers: 20 Mbit/s.
@@ -52,11 +52,6 @@ pub struct Ticket {
     pub issued: Option<Date>,
     /// Where a client can join. A member needs none of these.
     pub gateways: Vec<Address>,
-}
-
-/// Whether the period of trust has passed since then.
-pub(crate) fn is_expired(then: Option<Date>) -> bool {
-    then.is_some_and(|then| then + TRUST_PERIOD < today())
 }
 
 /// Only small letters and digits, which no chat program changes.

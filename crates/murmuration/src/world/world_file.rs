@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::{fmt, fs};
 
 use murmuration_core::{Founding, Identity, World};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::secret_file::{is_present, read_key, write_key, write_whole};
-use crate::world::founding::{Home, Place};
 use crate::{FileError, NamedContact, PeerId, lock, random, write_secret};
 
 const FORMAT: i64 = 2;
@@ -143,7 +143,7 @@ impl WorldFile {
         }
         write_secret(path, file.to_text().as_bytes())?;
         if !matches!(*home, Place::File(_)) {
-            *home = Place::File(crate::options::anchored(path)?);
+            *home = Place::File(crate::disk::secret_file::anchored(path)?);
         }
         Ok(())
     }
@@ -152,7 +152,7 @@ impl WorldFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let bytes = fs::read(path).map_err(FileError::at(path))?;
         let file = Self::from_text(&String::from_utf8_lossy(&bytes)).map_err(invalid(path))?;
-        Ok(file.at(Place::File(crate::options::anchored(path)?)))
+        Ok(file.at(Place::File(crate::disk::secret_file::anchored(path)?)))
     }
 
     /// Changes the lasting contacts in a world file, and returns the file as it then is.
@@ -363,4 +363,16 @@ impl fmt::Debug for OwnerKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("OwnerKey").field(&self.identity().id()).finish()
     }
+}
+
+/// Where a world's founding is to be recorded. Clones of a [`WorldFile`] share it.
+pub(crate) type Home = Arc<Mutex<Place>>;
+
+pub(crate) enum Place {
+    File(PathBuf),
+    /// The world was made in this process and never saved, so no later one can found it. This has the
+    /// founder and the founding, if any, of each world that has been made from it by changing its settings.
+    Memory(Vec<([u8; 32], PeerId, Founding)>),
+    /// It came as text, from a place that cannot be marked.
+    Unknown,
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use murmuration_core::{Contact, PeerId};
 
 use super::Links;
-use crate::net::{Far, Path};
+use crate::net::path::{Far, Path};
 
 /// A recovery takes two roll calls of 2 s.
 const PAUSE: Duration = Duration::from_secs(1);

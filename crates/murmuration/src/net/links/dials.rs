@@ -10,8 +10,8 @@ use crate::net::backoff::Target;
 use crate::net::connection::{Connection, HANDSHAKE, UNANSWERED_DIAL};
 use crate::net::credentials::{Nonce, Purpose, other_versions};
 use crate::net::knock::Greeting;
+use crate::net::path::{Far, Packet, Path};
 use crate::net::scope::Scope;
-use crate::net::{Far, Packet, Path};
 use crate::random;
 
 /// The least time between two dials of a link along one path, which matters when they fail at once.

@@ -30,8 +30,8 @@ use super::connection::Connection;
 use super::credentials::{Invite, Nonce, Purpose};
 use super::knock::{Greeting, Passes};
 use super::quic::{RESET_PAUSE, Settings};
-use super::{Far, Packet, Path};
 use crate::WireStats;
+use crate::net::path::{Far, Packet, Path};
 
 const SWEEP: Duration = Duration::from_millis(250);
 /// How long a link with no connection is remembered, along with its failure.

@@ -10,12 +10,13 @@ use super::bench::Site::{self, Nat, Public, RandomNat, Relay};
 use super::bench::{Internet, id};
 use super::{FULL, PAIR, behind, first_packet, get_pass, linked_pair, links_of};
 use crate::net::certificate_check::CertificateCheck;
+use crate::net::channel;
 use crate::net::credentials::Invite;
 use crate::net::homes::NO_RELAY;
 use crate::net::knock::{Greeting, KNOCK_BYTES};
 use crate::net::links::Links;
+use crate::net::path::{Far, Path, Tag};
 use crate::net::relay::Message;
-use crate::net::{Far, Path, Tag, channel};
 
 fn bystander(port: usize) -> SocketAddr {
     ([198, 51, 100, 9], port as u16).into()

@@ -18,8 +18,8 @@ use super::credentials::{Invite, Purpose};
 use super::knock::{Greeting, Pass};
 use super::links::{Links, News};
 use super::quic::Settings;
-use super::{Far, Path};
 use crate::WorldFile;
+use crate::net::path::{Far, Path};
 use crate::seam::DATAGRAM_OVERHEAD_BYTES;
 
 const PAIR: &[(usize, usize)] = &[(0, 1)];
