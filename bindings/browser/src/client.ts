@@ -1,8 +1,9 @@
 /** A client in a page. Every decision is made in WebAssembly, and this gives it sockets, a timer and storage. */
 
-import { dial, type Pipe, type Transports } from "./dial.js";
+import { dial, type Transports } from "./dial.js";
 import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
 import { Outbox } from "./outbox.js";
+import type { Pipe } from "./pipe.js";
 import { keepSnapshot, loadSnapshot } from "./snapshot.js";
 import { claim, type KeyOptions, random, Shelf } from "./storage.js";
 import type { Item, Receipt, Status } from "./types.js";

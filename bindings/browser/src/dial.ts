@@ -1,6 +1,6 @@
 /** A reliable stream of bytes to a gateway: by WebTransport, or else by WebSocket. */
 
-import type { Bytes } from "./wasm.js";
+import type { Pipe, Receive } from "./pipe.js";
 import { byWebTransport, mayDial } from "./webtransport.js";
 
 /** A network that blocks UDP says nothing, so a WebSocket is tried too after this long. */
@@ -15,14 +15,6 @@ export interface Target {
   /** Those of the certificates that the gateway may show. */
   hashes: number[][];
 }
-
-export interface Pipe {
-  send(bytes: Bytes): void;
-  close(): void;
-}
-
-/** Is given the bytes that come, and then nothing once the pipe has ended. */
-export type Receive = (bytes?: Uint8Array) => void;
 
 function byWebSocket(url: string, receive: Receive): Pipe {
   const socket = new WebSocket(url);

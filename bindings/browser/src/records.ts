@@ -1,7 +1,13 @@
 /** Where the records of one game's outbox are. Each is an outbox in base64, and together they hold every move. */
 
 import { read, transact } from "./database.js";
-import type { Shelf } from "./storage.js";
+
+/** Named texts in a page's `localStorage`, or in what stands in for that. */
+interface Shelf {
+  get(name: string): string;
+  set(name: string, text: string): boolean;
+  remove(name: string): void;
+}
 
 export interface Records {
   /** All of them, oldest first. */

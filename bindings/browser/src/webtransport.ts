@@ -4,7 +4,7 @@
  * and a handshake that one dial has given up on is kept for the next.
  */
 
-import type { Pipe, Receive } from "./dial.js";
+import type { Pipe, Receive } from "./pipe.js";
 
 /**
  * The pause after each failure in a row. The gateway that was heard last has pauses of its own, and all others share

@@ -11,7 +11,7 @@ use murmuration_module::{
     Compiled, Host, LoadError, Machine, MachineError, Memory, Module, Prepared, Stop,
 };
 
-use crate::exports::take_input;
+use crate::buffer::take_input;
 
 #[link(wasm_import_module = "engine")]
 unsafe extern "C" {

@@ -4,18 +4,12 @@
 
 use std::cell::RefCell;
 
+use crate::buffer::{BUFFER, take_input};
 use crate::calls::Tab;
 use crate::engine;
 
 thread_local! {
     static TAB: RefCell<Tab> = RefCell::default();
-    /// Bytes on their way in, or else the last answer.
-    static BUFFER: RefCell<Vec<u8>> = RefCell::default();
-}
-
-/// What JavaScript has written where `reserve` said.
-pub fn take_input() -> Vec<u8> {
-    BUFFER.take()
 }
 
 /// Makes room for so many bytes of input.

@@ -4,6 +4,8 @@
 
 #![cfg_attr(not(target_arch = "wasm32"), expect(dead_code, reason = "only a browser calls it"))]
 
+#[cfg(target_arch = "wasm32")]
+mod buffer;
 mod calls;
 #[cfg(target_arch = "wasm32")]
 mod engine;

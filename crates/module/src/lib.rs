@@ -11,6 +11,7 @@ mod instrument;
 mod json;
 pub mod limits;
 mod machine;
+mod memory;
 mod module;
 #[cfg(feature = "wasmtime")]
 mod native;
@@ -21,7 +22,8 @@ mod store;
 pub use host::Host;
 pub use json::Shape;
 pub use limits::Limits;
-pub use machine::{Compiled, Machine, Memory, Portable, Stop};
+pub use machine::{Compiled, Machine, Portable, Stop};
+pub use memory::Memory;
 pub use module::{Instance, Module, Prepared};
 pub use outcome::{
     Failure, Language, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer, Verdict,

@@ -8,7 +8,7 @@ use tokio::sync::mpsc::WeakUnboundedSender;
 use tokio::time::{Instant, sleep};
 
 use crate::driver::Order;
-use crate::net::reach::{Opener, RENEW_EVERY};
+use crate::net::opener::{Opener, RENEW_EVERY};
 use crate::net::{CHECK_ADDRESS_EVERY, Locator, lan};
 use crate::node::State;
 use crate::{Node, Reach, lock};

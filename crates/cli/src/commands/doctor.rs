@@ -10,9 +10,9 @@ use indicatif::HumanBytes;
 use murmuration::{Phase, StartError, WorldFile};
 use murmuration_cli::{Addresses, Client, ClientError};
 use murmuration_forecast::check_council;
-use serde::Serialize;
 
 use super::{Output, log, shell_word, symptoms};
+use crate::commands::finding::{Finding, Verdict};
 
 /// How long a running peer is watched, to tell rates from totals.
 const WATCH: Duration = Duration::from_secs(2);
@@ -38,27 +38,6 @@ pub struct Args {
     /// Its API's address, to check that it is free
     #[arg(long, value_name = "ADDR", env = "MURMURATION_API")]
     api: Option<SocketAddr>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Verdict {
-    Ok,
-    Warning,
-    Problem,
-}
-
-#[derive(Debug, Serialize)]
-pub(super) struct Finding {
-    pub verdict: Verdict,
-    pub subject: &'static str,
-    pub message: String,
-}
-
-impl Verdict {
-    pub(super) fn on(self, subject: &'static str, message: impl ToString) -> Finding {
-        Finding { verdict: self, subject, message: message.to_string() }
-    }
 }
 
 impl Args {

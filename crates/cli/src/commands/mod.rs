@@ -2,6 +2,7 @@
 
 mod amend;
 pub mod doctor;
+mod finding;
 pub mod friends;
 pub mod game;
 pub mod id;

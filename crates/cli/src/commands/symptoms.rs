@@ -5,7 +5,7 @@ use std::time::Duration;
 use murmuration::{Cause, Contact, Phase, Reach};
 use murmuration_cli::{CouncilReport, Report};
 
-use super::doctor::{Finding, Verdict};
+use crate::commands::finding::{Finding, Verdict};
 
 /// Half of the 40 rounds within which an accepted event is promised.
 const LAG_ROUNDS: u64 = 20;

@@ -12,10 +12,10 @@ use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Gap, Position, Round};
 
 use super::inbox::Inbox;
-use super::reader::Trouble;
 use super::trail::Trail;
 use super::trust::Trust;
 use super::{Ended, Item, Reading};
+use crate::client::trouble::Trouble;
 use crate::stream::Moment;
 use crate::stream::bookmark::{checksum_of_checkpoint, checksum_of_gap, checksum_of_prefix};
 use crate::{Bookmark, Delivery};

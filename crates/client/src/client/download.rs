@@ -9,9 +9,9 @@ use murmuration_chain::types::pieces::Pieces;
 use murmuration_chain::types::snapshot::{MAX_SNAPSHOT_BYTES, PIECE_BYTES};
 use murmuration_chain::types::{CheckpointId, Founding, Hash, LedgerVersion, Malformed, Round};
 
-use super::reader::Trouble;
 use super::trust::Trust;
 use super::{Ended, Fault};
+use crate::client::trouble::Trouble;
 
 /// What a gateway's answer makes of a checkpoint.
 pub(super) enum Fetched {

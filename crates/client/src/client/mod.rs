@@ -15,6 +15,7 @@ mod runs;
 mod sections;
 mod topics;
 mod trail;
+mod trouble;
 mod trust;
 mod whole;
 
@@ -36,16 +37,20 @@ use murmuration_chain::types::{
 use self::connections::{Connections, Needs};
 use self::cursor::Cursor;
 use self::directory::Directory;
-pub use self::directory::Fault;
 use self::inbox::Inbox;
-pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
 use self::module::ModuleFetch;
 use self::outbox::Outbox;
-use self::reader::{Hands, Reader, Trouble};
-pub use self::sections::SealedSections;
+use self::reader::{Hands, Reader};
 use self::trust::Trust;
+use crate::client::topics::SomeTopics;
+use crate::client::trouble::Trouble;
+use crate::client::whole::Whole;
 use crate::wire::{Hello, MAX_REPLY_BYTES, Object, Reply, Request, Standing, VERSION};
 use crate::{ConnectionId, Delivery, Link};
+
+pub use self::directory::Fault;
+pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
+pub use self::sections::SealedSections;
 
 /// It looks at its connections this often. If it is woken much later, it takes itself to have been paused.
 const TICK: Duration = Duration::from_millis(200);
@@ -109,7 +114,7 @@ impl Client {
         cursor.resume_after(start.place());
         let trust = Trust::new(&link, shared.scheme);
         let hands = Hands { now, trust, cursor, inbox: Inbox::default(), outbox, older: None };
-        let reader = reader::new(topics.clone(), start, &shared);
+        let reader = new_reader(topics.clone(), start, &shared);
         let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
         Self {
             identity,
@@ -613,5 +618,12 @@ impl Client {
             self.progress.2 = now;
         }
         self.enter(phase);
+    }
+}
+
+fn new_reader(topics: Option<Topics>, start: Start, shared: &Shared) -> Box<dyn Reader> {
+    match topics {
+        Some(topics) => Box::new(SomeTopics::new(topics, start)),
+        None => Box::new(Whole::new(start, shared.clone())),
     }
 }

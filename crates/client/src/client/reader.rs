@@ -2,19 +2,16 @@
 
 use bytes::Bytes;
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::memo::Shared;
-use murmuration_chain::topics::Topics;
-use murmuration_chain::types::{Malformed, Position, Time};
+use murmuration_chain::types::{Position, Time};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::topics::SomeTopics;
 use super::trust::Trust;
-use super::whole::Whole;
-use super::{Ended, Fault, SealedSections, Start};
+use super::{SealedSections, Start};
 use crate::ConnectionId;
+use crate::client::trouble::Trouble;
 use crate::wire::{Reply, Standing};
 
 /// The parts that a reader is lent.
@@ -26,13 +23,6 @@ pub(super) struct Hands {
     pub outbox: Outbox,
     /// The last snapshot that it has had, which the next download builds on.
     pub older: Option<Bytes>,
-}
-
-pub(super) fn new(topics: Option<Topics>, start: Start, shared: &Shared) -> Box<dyn Reader> {
-    match topics {
-        Some(topics) => Box::new(SomeTopics::new(topics, start)),
-        None => Box::new(Whole::new(start, shared.clone())),
-    }
 }
 
 pub(super) trait Reader: Send {
@@ -79,33 +69,4 @@ pub(super) trait Reader: Send {
 
     /// Checks a slice of what waits, and hands out what that proves.
     fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble>;
-}
-
-/// Why a part cannot go on as it was.
-pub(super) enum Trouble {
-    /// The gateway at hand has failed.
-    Gateway(Fault),
-    /// This one has sent a false round.
-    Liar(ConnectionId),
-    /// A reader of topics cannot tell whether its place stands.
-    NeedsWholeStream,
-    End(Ended),
-}
-
-impl From<Fault> for Trouble {
-    fn from(fault: Fault) -> Self {
-        Self::Gateway(fault)
-    }
-}
-
-impl From<Malformed> for Trouble {
-    fn from(_: Malformed) -> Self {
-        Self::Gateway(Fault::Lied)
-    }
-}
-
-impl From<Ended> for Trouble {
-    fn from(ended: Ended) -> Self {
-        Self::End(ended)
-    }
 }

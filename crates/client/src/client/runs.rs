@@ -10,9 +10,9 @@ use murmuration_chain::histories::Lineage;
 use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::types::Position;
 
-use super::reader::{self, Trouble};
-use super::{Client, Ended, Fault, Start};
+use super::{Client, Ended, Fault, Start, new_reader};
 use crate::ConnectionId;
+use crate::client::trouble::Trouble;
 
 /// A running gateway hears of a recovery or a handover well within this. A page's `join` waits a little longer.
 const TIME_TO_HEAR: Duration = Duration::from_secs(8);
@@ -101,7 +101,7 @@ impl Client {
     /// Has a client of topics take the whole stream, or go back to its topics. Each connection is for one or the other.
     pub(super) fn set_comparing(&mut self, is_comparing: bool) {
         let topics = self.topics.clone().filter(|_| !is_comparing);
-        self.reader = reader::new(topics, Start::After(self.hands.cursor.place), &self.shared);
+        self.reader = new_reader(topics, Start::After(self.hands.cursor.place), &self.shared);
         self.is_comparing = is_comparing;
         self.hands.cursor.disown();
         self.connections.close_all();

@@ -20,7 +20,7 @@ use super::member::{Budget, find, look_at, other_gateways, stock_snapshots};
 use super::pipe::{Arrival, Outlet, outlet};
 use crate::disk::secret_file::write_whole;
 use crate::net::forwarder::{Forwarder, Leases};
-use crate::net::reach::{Opener, RENEW_EVERY};
+use crate::net::opener::{Opener, RENEW_EVERY};
 use crate::net::{CHECK_ADDRESS_EVERY, Locator};
 use crate::node::State;
 use crate::publishing::{Request, carry};

@@ -1,6 +1,7 @@
 //! The data directory, apart from the [log](crate::log).
 
 pub(crate) mod claim;
+mod claiming;
 pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
 pub(crate) mod doubts;

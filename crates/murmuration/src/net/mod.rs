@@ -4,12 +4,12 @@
 //! |---|---|
 //! | `knock`, `backoff`, `scope` | The small exchange before a dial, how often, and at which addresses |
 //! | `credentials` | Proof of the invite: a code in the knock, a badge in the handshake |
-//! | `certificate_check` | The owner's certificates, where a world requires them |
+//! | `certificate_check`, `shared` | The owner's certificates, where a world requires them |
 //! | `quic`, `channel`, `connection` | One connection: a QUIC handshake, and datagrams under its keys |
-//! | `links` | Which connection carries whose datagrams, and when to dial |
+//! | `path`, `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `halves`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `witnesses` | This peer's public address, by the word of most of its connections |
-//! | `reach`, `port_mapping`, `forwarder`, `upnp` | Asking the home router to forward a port |
+//! | `reach`, `opener`, `port_mapping`, `forwarder`, `upnp` | Asking the home router to forward a port |
 //! | `detour` | A fresh port, for a host whose router sends the usual one astray |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
@@ -34,6 +34,7 @@ mod inbox;
 mod knock;
 pub(crate) mod lan;
 mod links;
+pub(crate) mod opener;
 mod path;
 mod port_mapping;
 mod quic;

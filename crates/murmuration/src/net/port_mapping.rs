@@ -10,8 +10,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::forwarder::Forwarder;
-use super::reach::RENEW_EVERY;
 use crate::lock;
+use crate::net::opener::RENEW_EVERY;
 
 /// How often a router that has granted nothing is asked again.
 const ASK_AGAIN: Duration = Duration::from_secs(300);
