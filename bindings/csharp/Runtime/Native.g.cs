@@ -636,7 +636,7 @@ namespace Murmuration
         /// </summary>
         AwaitingPlace,
         /// <summary>
-        ///  following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it hands its seat back to the named voters
+        ///  following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it takes or gives up a seat of the named voters
         /// </summary>
         Rejoining,
         /// <summary>

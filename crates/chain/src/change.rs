@@ -8,8 +8,8 @@ use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
     Amendment, Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, LedgerVersion,
-    Offer, PeerId, Position, Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature,
-    World,
+    Naming, Offer, PeerId, Position, Revocation, Roll, Round, Scheme, Signature, VoteKey,
+    VoteSignature, World,
 };
 
 /// How long a signed application can be used. Joining and leaving each take a window, so it has
@@ -97,6 +97,8 @@ pub enum Change {
     Tempo(u8),
     /// This parcel's round may end then. It counts only as a parcel's first item.
     End(End),
+    /// The owner has named other voters.
+    Name(Box<Naming>),
 }
 
 /// A time on the logical clock: the low bits of a period, and 256ths of that.
@@ -124,7 +126,7 @@ impl Change {
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
             Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
-            Tempo(_) | End(_) => LedgerVersion::V3,
+            Tempo(_) | End(_) | Name(_) => LedgerVersion::V3,
         }
     }
 }
@@ -178,7 +180,7 @@ impl Work {
         }
         let (spent, cost) = match change {
             Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
-            Change::Renew(_) | Change::Revoke(_) | Change::Amend(_) => {
+            Change::Renew(_) | Change::Revoke(_) | Change::Amend(_) | Change::Name(_) => {
                 (&mut self.others, SIGNED_CHANGE_WORK)
             }
             _ => (&mut self.others, 1),

@@ -18,6 +18,7 @@ mod sequel;
 mod tests;
 mod time;
 mod topics;
+mod voters;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::authentic::{Authentic, clients_events_in};
 pub use self::foresight::Foreseen;
 pub use self::sequel::Ending;
+use self::voters::Namings;
 use crate::block::{Block, chained, counting};
 use crate::carried::carried_in;
 use crate::change::{Change, Line, Recovery, Slot, Work};
@@ -86,8 +88,10 @@ pub struct Ledger {
     nonce: [u8; 16],
     pub limits: Limits,
     numbering: Numbering,
-    /// [`World::voters`](crate::types::World::voters).
+    /// [`World::voters`](crate::types::World::voters), or the last that the owner has named since.
     voters: Arc<Vec<PeerId>>,
+    /// From version 3.
+    namings: Namings,
     /// The last round applied.
     pub head: Round,
     pub position: Position,
@@ -312,11 +316,6 @@ impl Ledger {
         self.council_since.min(Round(self.head.0 / WINDOW * WINDOW))
     }
 
-    /// Whether the owner has named the only peers that may vote.
-    pub fn has_named_voters(&self) -> bool {
-        !self.voters.is_empty()
-    }
-
     /// How many members there will be once every sealed change has taken effect.
     pub fn members(&self) -> usize {
         self.roster.staying()
@@ -486,6 +485,8 @@ impl Ledger {
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
+        self.hand_over();
+        let roster = &self.roster;
         self.succession.count(roster, self.tempo.end_term(self.head), evicted);
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         let is_new = !council.checks_like(&self.terms[1].council);
@@ -610,6 +611,7 @@ impl Ledger {
         }
         match change {
             Change::Amend(amendment) => self.amend(amendment),
+            Change::Name(naming) => self.name_voters(naming),
             Change::Revoke(ban) if self.spend_if_void(ban) => return Ok(()),
             _ => {}
         }

@@ -18,7 +18,9 @@ use crate::change::{Application, Change, Recovery, Slot};
 use crate::parcel::{Header, Item, Parcel, ParcelId, ParcelSet};
 use crate::roster::dismissed_from;
 use crate::types::codec::text_form;
-use crate::types::{Amendment, Branch, Contact, Date, Hash, Identity, PeerId, Revocation, Round};
+use crate::types::{
+    Amendment, Branch, Contact, Date, Hash, Identity, Naming, PeerId, Revocation, Round,
+};
 
 /// The slot of a recovery's parcel. No member ever has it.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
@@ -32,6 +34,8 @@ pub enum OwnerCommand {
     Recovery(Recovery),
     /// The settings change.
     Amend(Amendment),
+    /// Other peers are to vote.
+    Name(Naming),
 }
 
 text_form!(OwnerCommand, "command");

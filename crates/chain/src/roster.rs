@@ -257,6 +257,11 @@ impl Roster {
         (0..).zip(&self.members).filter_map(|(slot, member)| Some((Slot(slot), member.as_deref()?)))
     }
 
+    /// Everyone whose key is at least this, by key.
+    pub fn members_from(&self, id: PeerId) -> impl Iterator<Item = &Member> {
+        self.slots.range(id..).filter_map(|(_, &slot)| self.member(slot))
+    }
+
     pub fn find(&self, id: PeerId) -> Option<(Slot, &Member)> {
         let slot = *self.slots.get(&id)?;
         Some((slot, self.member(slot)?))
@@ -444,7 +449,7 @@ impl Roster {
             }
             Change::Recovery(_) | Change::Hello(_) | Change::Snapshot(_) | Change::Abdicate(_) => {}
             Change::Trusted | Change::Speaks(_) | Change::Amend(_) => {}
-            Change::Tempo(_) | Change::End(_) => {}
+            Change::Tempo(_) | Change::End(_) | Change::Name(_) => {}
             Change::Endorse(_) | Change::Resign(_) | Change::SignHeads | Change::Today(_) => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round),
             Change::Line(line) => self.set_line(author, *line),

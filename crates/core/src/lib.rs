@@ -161,6 +161,7 @@ mod wire;
 use murmuration_chain::{self as chain, types};
 
 pub use chain::block::Block;
+pub use chain::change::Line;
 pub use chain::change::Recovery;
 pub use chain::client_event::{self, ClientEvent, Void};
 pub use chain::gate::{Barred, CERTIFICATE_GRACE, Gate};
@@ -174,6 +175,7 @@ pub use chain::recovery::{OwnerCommand, Rejected};
 pub use chain::topics;
 pub use council::watermark::Watermark;
 pub use io::output::{Output, Read};
+pub use members::listing::{Answer, Duty, Listed, MAX_LISTED, Page, Standing};
 #[cfg(feature = "lab")]
 pub use net::clock::ClockJump;
 pub use peer::Peer;
@@ -192,9 +194,10 @@ pub use types::{
     AccountProof, Amendment, BlobOffer, Branch, Cause, Certificate, CheckpointId, Contact,
     CouncilSettings, CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap,
     HistoryId, Identity, KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES,
-    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
-    MAX_TOPIC_BYTES, Manifest, Offer, ParseError, PeerId, Phase, Position, Post, Receipt, Refused,
-    Revocation, Roll, Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket,
-    Time, Timestamp, Topic, Validity, VoteSecret, World,
+    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_NAMED_VOTERS, MAX_PAYLOAD_BYTES,
+    MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, MAX_TOPIC_BYTES, Manifest, Naming, Offer, ParseError,
+    PeerId, Phase, Position, Post, Receipt, Refused, Revocation, Roll, Round, Settings, Shortfall,
+    Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Topic, Validity, VoteSecret,
+    Voters, World,
 };
 pub use types::{delta, pieces};

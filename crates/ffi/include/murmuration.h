@@ -288,7 +288,7 @@ enum MurmurationCause
   MURMURATION_CAUSE_CHOOSING_START,
   // following the world, and waiting for its place on the roster
   MURMURATION_CAUSE_AWAITING_PLACE,
-  // following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it hands its seat back to the named voters
+  // following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it takes or gives up a seat of the named voters
   MURMURATION_CAUSE_REJOINING,
   // replaying rounds that it missed
   MURMURATION_CAUSE_REPLAYING,

@@ -31,6 +31,7 @@
 
 mod clients;
 mod code;
+mod companions;
 mod disk;
 mod driver;
 mod error;
@@ -42,6 +43,7 @@ pub mod lab;
 mod log;
 #[doc(hidden)]
 pub mod logging;
+mod members;
 mod migrate;
 mod modules;
 mod net;
@@ -69,6 +71,7 @@ pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
 };
 pub use murmuration_core::topics::Sections;
+pub use murmuration_core::wire::{GameProfile, GameState, Profile};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -76,6 +79,9 @@ pub use murmuration_core::{
     MAX_TOPIC_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Post, Refused,
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
+};
+pub use murmuration_core::{
+    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Page, Standing, Voters,
 };
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
@@ -90,6 +96,7 @@ pub use disk::start::check_start;
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use members::Members;
 pub use migrate::{Migrated, migrate};
 pub use modules::{MAX_MODULE_BYTES, ModuleError, ModuleSource};
 pub use net::reach::Reach;

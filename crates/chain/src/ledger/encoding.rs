@@ -9,6 +9,7 @@
 //! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
 //! | The clients' spent keys, and the receipts' checksums | With the part before, from version 2 on. These count as some of that |
 //! | The tempo, and the members' wishes | Once there is any, which is from version 3 on. [`TEMPO_MARK`] then stands for [`CLIENTS_MARK`] |
+//! | The count of namings, and the handover | With the part before, once the owner has named other voters. [`NAMING_MARK`] then stands for [`TEMPO_MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
@@ -25,6 +26,7 @@ use crate::version::Versions;
 const MARK: Hash = *b"murmuration ledger, of a version";
 const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
 const TEMPO_MARK: Hash = *b"murmuration ledger, with a tempo";
+const NAMING_MARK: Hash = *b"murmuration ledger, with namings";
 
 /// Postcard stores no count, and uses this only to limit what is read. The marks and the version say what follows.
 const ELEMENTS: usize = usize::MAX;
@@ -55,6 +57,7 @@ macro_rules! layout {
                 receipt_checksums: Default::default(),
                 tempo: Default::default(),
                 wishes: Default::default(),
+                namings: Default::default(),
                 base: Hash::default(),
             };
             $(if ledger.version() >= LedgerVersion::$version {
@@ -86,7 +89,9 @@ impl Ledger {
     /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
     pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
         match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
-            Ok(((MARK | CLIENTS_MARK | TEMPO_MARK, versions), _)) => versions.needed(),
+            Ok(((MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK, versions), _)) => {
+                versions.needed()
+            }
             _ => LedgerVersion::V0,
         }
     }
@@ -95,14 +100,17 @@ impl Ledger {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let mut out = out.serialize_tuple(ELEMENTS)?;
-        let has_tempo = self.tempo != Default::default() || self.wishes != Default::default();
+        let has_namings = self.namings != Default::default();
+        let has_tempo =
+            has_namings || self.tempo != Default::default() || self.wishes != Default::default();
         let has_clients = has_tempo
             || self.clients != Default::default()
             || self.topics != Default::default()
             || self.receipt_checksums != Default::default();
         if self.versions != Versions::new(LedgerVersion::V0) {
             let mark = if has_clients { &CLIENTS_MARK } else { &MARK };
-            out.serialize_element(if has_tempo { &TEMPO_MARK } else { mark })?;
+            let mark = if has_tempo { &TEMPO_MARK } else { mark };
+            out.serialize_element(if has_namings { &NAMING_MARK } else { mark })?;
             out.serialize_element(&self.versions)?;
         }
         out.serialize_element(&self.world)?;
@@ -118,6 +126,9 @@ impl Serialize for Ledger {
         }
         if has_tempo {
             out.serialize_element(&(self.tempo, &self.wishes))?;
+        }
+        if has_namings {
+            out.serialize_element(&self.namings)?;
         }
         out.end()
     }
@@ -141,22 +152,28 @@ impl<'de> Visitor<'de> for Decoder {
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
         let mark = next(&mut input)?;
         let start = match mark {
-            MARK | CLIENTS_MARK | TEMPO_MARK => (next(&mut input)?, next(&mut input)?),
+            MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK => {
+                (next(&mut input)?, next(&mut input)?)
+            }
             world => (Versions::new(LedgerVersion::V0), world),
         };
         let mut ledger = read_fields(start, &mut input)?;
         if ledger.stores_calendar() {
             ledger.gate.calendar = next(&mut input)?;
         }
-        let has_clients = matches!(mark, CLIENTS_MARK | TEMPO_MARK);
+        let has_tempo = matches!(mark, TEMPO_MARK | NAMING_MARK);
+        let has_clients = has_tempo || mark == CLIENTS_MARK;
         if has_clients && ledger.version() >= LedgerVersion::V1 {
             (ledger.clients, ledger.topics) = next(&mut input)?;
         }
         if has_clients && ledger.version() >= LedgerVersion::V2 {
             (ledger.clients.spent, ledger.receipt_checksums) = next(&mut input)?;
         }
-        if mark == TEMPO_MARK && ledger.version() >= LedgerVersion::V3 {
+        if has_tempo && ledger.version() >= LedgerVersion::V3 {
             (ledger.tempo, ledger.wishes) = next(&mut input)?;
+        }
+        if mark == NAMING_MARK && ledger.version() >= LedgerVersion::V3 {
+            ledger.namings = next(&mut input)?;
         }
         Ok(ledger)
     }

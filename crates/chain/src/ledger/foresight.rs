@@ -16,11 +16,6 @@ pub struct Foreseen {
 }
 
 impl Ledger {
-    /// Whether the owner has named this peer as a voter, or has named nobody.
-    pub fn may_join_as_voter(&self, id: PeerId) -> bool {
-        self.voters.is_empty() || self.voters.contains(&id)
-    }
-
     /// The councils that the end of this term would fix, if these members were `coming` and `going`, and it had these `settings`.
     pub fn councils_after(
         &self,

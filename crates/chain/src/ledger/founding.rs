@@ -52,6 +52,7 @@ impl Ledger {
                 Numbering::Events
             },
             voters: Arc::new(world.voters.clone()),
+            namings: Default::default(),
             time: 1,
             hurry_to: Round(0),
             tempo: Default::default(),

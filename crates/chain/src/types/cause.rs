@@ -15,7 +15,7 @@ pub enum Cause {
     ChoosingStart,
     /// following the world, and waiting for its place on the roster
     AwaitingPlace,
-    /// following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it hands its seat back to the named voters
+    /// following the world, and going off the roster to join again: its vote key is new, an earlier run began to leave, or it takes or gives up a seat of the named voters
     Rejoining,
     /// replaying rounds that it missed
     Replaying,

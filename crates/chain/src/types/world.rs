@@ -36,7 +36,7 @@ pub struct World {
     #[serde(default)]
     pub presence: bool,
     /// The only peers that may vote, so that no other's vote is waited for. They then decide alone what
-    /// each round holds. If it is empty, any member may.
+    /// each round holds. If it is empty, any member may. The owner can [name](crate::types::Naming) others later.
     #[serde(default)]
     pub voters: Vec<PeerId>,
     /// How its council is drawn.

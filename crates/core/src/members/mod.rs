@@ -3,6 +3,7 @@
 mod addresses;
 mod crowd;
 mod eclipse;
+pub(crate) mod listing;
 pub(crate) mod membership;
 pub(crate) mod neighbourhood;
 pub(crate) mod next_council;

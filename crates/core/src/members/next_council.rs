@@ -45,7 +45,8 @@ pub(crate) fn has_quorum(
 
 /// Whether a member votes only because a recovery has seated it, and the voters that the world names can go on alone.
 pub(crate) fn is_relieved(net: &Net, ledger: &Ledger, member: &Member) -> bool {
-    if !member.is_voter() || ledger.may_join_as_voter(member.contact.id) {
+    if !member.is_voter() || ledger.is_handing_over() || ledger.may_join_as_voter(member.contact.id)
+    {
         return false;
     }
     let voters = ledger.roster.voters().map(|(_, it)| it.contact.id);

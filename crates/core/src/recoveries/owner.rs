@@ -93,7 +93,7 @@ impl OwnerTasks {
         }
     }
 
-    /// Takes an authentic revocation or amendment to publish.
+    /// Takes an authentic revocation, amendment or naming to publish.
     pub fn publish(&mut self, now: Time, command: Change) -> Result<(), Rejected> {
         if self.commands.len() == MAX_COMMANDS {
             return Err(Rejected::NotLive);
@@ -115,6 +115,7 @@ impl OwnerTasks {
             Change::Revoke(it) if ledger.gate.has_revoked(it) => false,
             Change::Revoke(it) => ledger.check_ban(it).is_ok() || self.has_let_out(ledger, it),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
+            Change::Name(naming) => ledger.check_naming(naming).is_ok(),
             _ => false,
         });
         self.out.retain(|ban| open.iter().any(|it| ban_in(&it.0) == Some(ban)));
@@ -162,6 +163,11 @@ impl OwnerTasks {
                 }
                 Change::Revoke(it) if has_seat(it.player) => with.0.push(it.player),
                 Change::Amend(it) => with.1 = it.settings.council(),
+                // The named that are ready may be left alone at any time from now on.
+                Change::Name(it) if it.voters.iter().any(|&it| has_seat(it)) => {
+                    let seats = ledger.roster.candidates().map(|(_, it)| it.contact.id);
+                    with.0.extend(seats.filter(|id| !it.voters.contains(id)))
+                }
                 _ => {}
             }
             let going = || Vec::from_iter(next_council::leavers(net, ledger).chain(with.0.clone()));

@@ -146,6 +146,11 @@ fn of_leaps() -> Vec<Message> {
     ]
 }
 
+fn of_the_list() -> Vec<Message> {
+    let profile = postcard::from_bytes(&[2, 7, 8, 9, 0, 1, 0, 3, 1, 2, 1, 4, 6]).unwrap();
+    vec![Message::AskProfile, Message::Profile(profile)]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -178,9 +183,16 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
 
 #[test]
 fn each_frame_has_the_bytes_that_are_listed_for_it() {
-    let messages =
-        [of_the_vote(), of_catching_up(), of_the_roster(), of_topics(), of_blobs(), of_leaps()]
-            .concat();
+    let messages = [
+        of_the_vote(),
+        of_catching_up(),
+        of_the_roster(),
+        of_topics(),
+        of_blobs(),
+        of_leaps(),
+        of_the_list(),
+    ]
+    .concat();
     let mut listing = String::new();
     for frame in packed_by_hand().into_iter().chain(messages.into_iter().map(Frame::Message)) {
         let mut bytes = Vec::new();

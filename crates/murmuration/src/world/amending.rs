@@ -1,8 +1,8 @@
-//! Changing the settings of a running world.
+//! Changing the settings and the voters of a running world.
 
 use std::time::Duration;
 
-use murmuration_core::{Amendment, MAX_PAYLOAD_BYTES};
+use murmuration_core::{Amendment, MAX_PAYLOAD_BYTES, Naming};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
 
@@ -10,7 +10,7 @@ use crate::world::founding::Place;
 use crate::world::owner::today;
 use crate::{
     Coded, CommandError, CouncilSettings, ErrorCode, NamedContact, Node, OwnerCommand, OwnerKey,
-    Pending, Phase, Settings, World, WorldFile, lock,
+    PeerId, Pending, Phase, Settings, Voters, World, WorldFile, lock,
 };
 
 /// Below this, the largest event with its signature and headers could never be admitted.
@@ -104,9 +104,29 @@ impl OwnerKey {
     pub fn amend(&self, world: &World, settings: Settings) -> OwnerCommand {
         OwnerCommand::Amend(Amendment::sign(world, &self.identity(), settings, today()))
     }
+
+    /// Has only these `voters` vote in place of the `present` ones, if [`Node::enact`] is given this within a minute.
+    pub fn name_voters(&self, world: &World, present: &Voters, voters: &[PeerId]) -> OwnerCommand {
+        OwnerCommand::Name(Naming::sign(world, &self.identity(), present, voters))
+    }
 }
 
 impl Node {
+    /// Who may vote, as far as this peer has followed its world.
+    pub fn voters(&self) -> Voters {
+        lock(&self.state.peer).voters()
+    }
+
+    /// Names the only peers that may vote, of which most must be members, and answers once that is sealed. Those
+    /// that it leaves out vote on until most of the named can.
+    pub fn name_voters(
+        &self,
+        owner: &OwnerKey,
+        voters: &[PeerId],
+    ) -> Pending<Result<(), CommandError>> {
+        self.enact(owner.name_voters(self.world(), &self.voters(), voters))
+    }
+
     /// The settings that stand, as far as this peer has followed its world.
     pub fn settings(&self) -> Settings {
         lock(&self.state.peer).settings()

@@ -138,7 +138,10 @@ impl Membership {
             ));
         }
         changes.extend(self.release_applications(cx, ledger).into_iter().filter(|_| live));
-        changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
+        // A voter that a naming has dismissed signs for its successors in its last term.
+        let is_replaced = ledger.namings() > 0 && !ledger.may_join_as_voter(cx.me);
+        let signs = live || (cause == Cause::Rejoining && is_replaced);
+        changes.splice(..0, self.sign_as_trustee(cx, ledger, signs, &changes));
         changes
     }
 
