@@ -1,19 +1,24 @@
 // Builds this platform's native half with Cargo, and puts it where `src/peer.ts` looks for it.
-// MURMURATION_PROFILE names a Cargo profile other than `release`.
+// MURMURATION_PROFILE names a Cargo profile other than `release`. MURMURATION_NATIVE names a native half that is built already.
 
 import { execFileSync } from "node:child_process";
 import { cpSync } from "node:fs";
 
-const profile = process.env.MURMURATION_PROFILE ?? "release";
-const build = ["build", "--locked", "--profile", profile];
-const messages = execFileSync("cargo", [...build, "--message-format=json-render-diagnostics"], {
-  encoding: "utf8",
-  stdio: ["ignore", "pipe", "inherit"],
-  maxBuffer: Infinity,
-});
-const [library] = messages
-  .trim()
-  .split("\n")
-  .map((line) => JSON.parse(line))
-  .find((message) => message.target?.name === "murmuration_node").filenames;
+function build(profile) {
+  const words = ["build", "--locked", "--profile", profile, "--message-format=json-render-diagnostics"];
+  let messages;
+  try {
+    messages = execFileSync("cargo", words, { encoding: "utf8", stdio: ["ignore", "pipe", "inherit"], maxBuffer: Infinity });
+  } catch (error) {
+    console.error(error.code === "ENOENT" ? "This package is built with Rust; install that from https://rustup.rs" : "Cargo failed");
+    process.exit(1);
+  }
+  return messages
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line))
+    .find((message) => message.target?.name === "murmuration_node").filenames[0];
+}
+
+const library = process.env.MURMURATION_NATIVE || build(process.env.MURMURATION_PROFILE ?? "release");
 cpSync(library, `dist/native/${process.platform}-${process.arch}.node`);
