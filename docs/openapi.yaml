@@ -594,6 +594,42 @@ paths:
         "429": { $ref: "#/components/responses/NoRoom" }
         "503": { $ref: "#/components/responses/GameWaits" }
 
+  /v1/entries:
+    get:
+      operationId: entries
+      summary: List one level of the game's state, 50 entries at a time, as the status page does
+      parameters:
+        - { name: path, in: query, description: As in `/v1/state`., schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+      responses:
+        "200":
+          description: Each `text` is JSON, cut off with `…` after 200 bytes in an entry, and after 64 KiB by itself.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, entries, next, text]
+                properties:
+                  position: { $ref: "#/components/schemas/Position" }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, rows, text]
+                      properties:
+                        name: { type: string }
+                        rows: { type: [integer, "null"], description: A table has these in place of a text. }
+                        text: { type: [string, "null"] }
+                  next: { type: [string, "null"] }
+                  text: { type: [string, "null"], description: "The value at the path, if that has no parts." }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { description: "`not_found`: the state has nothing at that path.", content: *error }
+        "409": { $ref: "#/components/responses/NoGame" }
+        "429": { $ref: "#/components/responses/NoRoom" }
+        "503": { $ref: "#/components/responses/GameWaits" }
+
   /v1/news:
     get:
       operationId: news
@@ -940,6 +976,76 @@ paths:
         "503": { description: "`not_live`. Nothing changed.", content: *error }
         "504": { description: "`unknown`. It may yet be sealed, so read the settings.", content: *error }
 
+  /v1/members:
+    get:
+      operationId: members
+      summary: List a page of the members, in the order of their keys
+      description: |
+        The peer asks each member on the page for its own word, and waits up to 2 s for a silent one. An answer stands
+        for 3 s. At most 100 members are asked in that time, and a call that has waited 6 s for its turn lists the rest unasked.
+      parameters:
+        - { name: from, in: query, description: "The least key, or its start.", schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 50, default: 50 } }
+        - { name: only_voters, in: query, description: Only those that vote or are named to., schema: { type: boolean } }
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members, next]
+                properties:
+                  members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+                  next: { type: [string, "null"], description: The `from` of the next page. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { description: "`stopped`.", content: *error }
+
+  /v1/voters:
+    get:
+      operationId: voters
+      summary: Who may vote, as far as this peer has followed its world
+      responses:
+        "200":
+          description: The voters.
+          content: &voters
+            application/json:
+              schema:
+                type: object
+                required: [named, revision, handing_over]
+                properties:
+                  named: { $ref: "#/components/schemas/PeerIds", description: "If there are none, any member may vote." }
+                  revision: { type: integer, description: How many times the owner has changed them. }
+                  handing_over: { type: boolean, description: "Others vote on, since no more than half of the named can yet." }
+                  history: { $ref: "#/components/schemas/History" }
+                  period: { type: integer, description: "The world's time in units of `round_ms`, by which a signed change expires." }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+    post:
+      operationId: nameVoters
+      summary: Name the only peers that may vote
+      description: More than half of them must be members. `murmuration world set --voters` keeps the key from the peer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [voters, owner_key]
+              properties:
+                voters: { $ref: "#/components/schemas/PeerIds", minItems: 1, maxItems: 28 }
+                owner_key: { type: string, description: The contents of the owner's key file. }
+      responses:
+        "200": { description: The change is sealed., content: *voters }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { description: "`too_large`.", content: *error }
+        "503": { description: "`not_live`. Nothing changed.", content: *error }
+        "504": { description: "`unknown`. It can take effect for a minute of the world's time.", content: *error }
+
   /v1/bans:
     post:
       operationId: ban
@@ -968,7 +1074,7 @@ paths:
   /v1/commands:
     post:
       operationId: enactCommand
-      summary: Put a signed revocation, change of the settings or recovery into effect
+      summary: Put a signed revocation, change of the settings or the voters, or recovery into effect
       description: It must be signed by the world's owner. Sending one twice does no harm.
       requestBody:
         required: true
@@ -1124,7 +1230,7 @@ components:
       headers: *retry_after
       content: *error
     NoGame:
-      description: "`no_game`: the world has no module of rules. `given_up`: repair the peer."
+      description: "`no_game`: the world has no module of rules, or the program that has the peer has no session open. `given_up`: repair the peer."
       content: *error
     GameWaits:
       description: "`game_waits`: the game has not caught up within 10 s, and the message says why. Any other code is of what stopped the game or the peer."
@@ -1587,6 +1693,35 @@ components:
           items: { type: string }
         shortfall: { $ref: "#/components/schemas/Shortfall" }
 
+    Member:
+      type: object
+      required: [id, role, standing, named, relayed, line, silent, says]
+      additionalProperties: false
+      properties:
+        id: { $ref: "#/components/schemas/PeerId" }
+        role: { enum: [hub, feeder, seat, voter, follower], description: The first of these that it is. A voter may be drawn for a seat. }
+        standing: { enum: [joining, member, suspected, leaving, evicted] }
+        named: { type: boolean, description: The owner has named it as a voter. }
+        relayed: { type: boolean }
+        line: { enum: [weak, ordinary, strong, null], description: The class that it has declared. A world of up to 48 has none. }
+        silent: { type: boolean }
+        says:
+          type: [object, "null"]
+          description: Its own word, which nobody checks.
+          additionalProperties: false
+          properties:
+            state: { $ref: "#/components/schemas/State" }
+            lag_ms: { type: integer, description: "How far it is behind this peer, in the world's time." }
+            positions_behind: { type: integer }
+            uplink_bytes_per_s: { type: integer, description: As it has measured or guessed that. }
+            version: { type: string, description: Its release. }
+            ledger_version: { type: integer, description: The last that it knows. }
+            game:
+              type: [object, "null"]
+              properties:
+                state: { enum: [ready, waiting, desync, rules] }
+                version: { type: [integer, "null"], description: Of the rules that it has got to. }
+                position: { $ref: "#/components/schemas/Position" }
     Shortfall:
       type: object
       required: [seats, restarted, blank, keyless, absent, needed, needed_if_running]

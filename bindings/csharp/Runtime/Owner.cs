@@ -29,6 +29,24 @@ namespace Murmuration
             fixed (byte* key = Interop.CString(ownerKeyFile), id = Interop.CString(player)) return Native.murmuration_ban((void*)peer, key, id, tag);
         });
 
+        /// <summary>Names the only peers that may vote, by their keys. The task completes in <see cref="Poll"/>.</summary>
+        public Task NameVotersAsync(string[] voters, string ownerKeyFile, CancellationToken cancel = default(CancellationToken)) => Begin(new OpenCall(null), cancel, (peer, tag) =>
+        {
+            fixed (byte* key = Interop.CString(ownerKeyFile), ids = Interop.CString(string.Join(" ", voters))) return Native.murmuration_name_voters((void*)peer, key, ids, tag);
+        });
+
+        /// <summary>Serves the HTTP API, the metrics and the status page until the peer stops, by default on a free port of loopback. Returns the page's address, which holds the token.</summary>
+        public string ServeApi(string address = null)
+        {
+            byte* url;
+            byte** into = &url;
+            handle.Use(peer =>
+            {
+                fixed (byte* text = Interop.CString(address)) return Native.murmuration_serve_api((void*)peer, text, into);
+            });
+            return Interop.Text(url);
+        }
+
         /// <summary>The settings that the owner can change, as a JSON object.</summary>
         public string SettingsJson
         {

@@ -20,6 +20,8 @@ static class Owner
         {
             if (!Succeeds(peer, () => peer.ChangeSettingsAsync(Key, "{\"certified\": true}"))) return 2;
             if (!peer.SettingsJson.Contains("\"certified\":true")) return 3;
+            if (!peer.ServeApi().StartsWith("http://127.0.0.1:")) return 6;
+            if (!Succeeds(peer, () => peer.NameVotersAsync(new[] { Peer.IdOf("ann") }, Key))) return 7;
             if (!Succeeds(peer, () => peer.SuspendAsync()) || peer.Status.Cause != Cause.Resting) return 5;
             peer.Resume();
             return Succeeds(peer, () => peer.BanAsync(Peer.IdOf("bob"), Key)) ? 0 : 4;

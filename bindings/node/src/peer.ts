@@ -321,6 +321,19 @@ export class Peer implements AsyncDisposable {
     await this.#call({ call: "owner", order: { ban: { player, owner_key: ownerKey } } });
   }
 
+  /** Names the only peers that may vote, by their keys. It resolves once that is sealed. */
+  async nameVoters(voters: string[], ownerKey: string): Promise<void> {
+    await this.#call({ call: "owner", order: { name_voters: { voters, owner_key: ownerKey } } });
+  }
+
+  /**
+   * Serves the HTTP API, the metrics and the status page until the peer stops. A bare port is on loopback,
+   * and 0 picks a free one. It resolves to the page's address, which holds the token.
+   */
+  async serveApi(address: string | number = 0): Promise<string> {
+    return (await this.#call({ call: "serve_api", address: String(address) })).ok;
+  }
+
   /** The settings that the owner can change, as far as this peer has followed its world. */
   async settings(): Promise<Settings> {
     return parseSettings((await this.#call({ call: "owner", order: "settings" })).ok);

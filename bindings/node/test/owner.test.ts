@@ -32,3 +32,20 @@ test("an owner closes an open world and bans a player", async (t) => {
   await ann.ban(bob.id, key);
   assert.match(await bob.stopped, /banned/);
 });
+
+test("a peer serves the API until it stops, and its owner names the voters", async (t) => {
+  const dataDir = mkdtempSync(join(tmpdir(), "murmuration-owner-"));
+  process.once("exit", () => rmSync(dataDir, { recursive: true }));
+  const peer = await Peer.start({ dataDir, host: { roundMs: 25 }, listen: "127.0.0.1:0" });
+  t.after(() => peer.stop());
+  await assert.rejects(peer.serveApi("nowhere"), { code: "bad_request" });
+  const page = new URL(await peer.serveApi());
+  const headers = { authorization: `Bearer ${page.hash.replace("#token=", "")}` };
+  assert.deepEqual([page.hostname, (await fetch(`${page.origin}/metrics`)).status], ["127.0.0.1", 401]);
+  await peer.live();
+  await peer.nameVoters([peer.id], join(dataDir, "world.toml.owner-key"));
+  const { members }: any = await (await fetch(`${page.origin}/v1/members`, { headers })).json();
+  assert.deepEqual([members[0].id, members[0].named], [peer.id, true]);
+  await peer.stop();
+  await assert.rejects(fetch(`${page.origin}/v1/members`, { headers }).then((it) => assert(it.ok)));
+});

@@ -1,6 +1,8 @@
 """Certificates, bans and changes of the settings."""
 
+import json
 from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 from conftest import wait_until
@@ -32,3 +34,18 @@ def test_an_owner_closes_an_open_world_and_bans_a_player(tmp_path: Path) -> None
         bob = start("bob", ann.status().contact)
         ann.ban(bob.id, key)
         wait_until(lambda: "banned" in bob.status().reason)
+
+
+def test_a_peer_serves_the_api_and_its_owner_names_the_voters(tmp_path: Path) -> None:
+    world, key = tmp_path / "world", tmp_path / "world.owner-key"
+    create_world(world, round_ms=25)
+    with Peer(world, tmp_path / "ann", found=True, listen="127.0.0.1:0") as peer:
+        origin, token = peer.serve_api().split("#token=")
+        assert origin.startswith("http://127.0.0.1:")
+        with pytest.raises(Refused, match="already"):
+            peer.serve_api()
+        next(it for it in peer.states() if it.cause == "publishing")
+        peer.name_voters([peer.id], key)
+        request = Request(origin + "v1/voters", headers={"Authorization": f"Bearer {token}"})
+        with build_opener(ProxyHandler({})).open(request) as answer:
+            assert json.load(answer)["named"] == [peer.id]

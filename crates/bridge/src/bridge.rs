@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, OptionFuture, ready};
-use murmuration::{Bytes, Node, OwnerKey, Phase, Position, Post};
+use murmuration::{Bytes, Node, OwnerKey, Pending, Phase, Position, Post};
+use murmuration_api::{Serving, parse};
 use murmuration_game::shell::Slot;
 use serde::Serialize;
 use serde_json::json;
@@ -30,6 +31,7 @@ pub struct Answer {
 pub struct Bridge {
     node: Arc<Mutex<Option<Node>>>,
     session: Arc<Slot>,
+    api: Arc<Mutex<Option<Serving>>>,
     streams: Mutex<HashMap<u64, Stream>>,
     waiter: ThreadPool,
 }
@@ -42,6 +44,7 @@ impl Bridge {
         Ok(Self {
             node: Arc::default(),
             session: Arc::default(),
+            api: Arc::default(),
             streams: Mutex::default(),
             waiter,
         })
@@ -112,6 +115,14 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::ServeApi { address } => {
+                let (node, access, place) = (node?, parse("address", &address)?, self.api.clone());
+                async move {
+                    let serving = murmuration_api::serve(&node, access).map_err(Problem::of)?;
+                    ok(lock(&place).insert(serving).page_url())
+                }
+                .boxed()
+            }
             Request::Link => ready(ok(node?.link().map(|it| it.to_string()))).boxed(),
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
             Request::Publish { key, is_key_new, topic, after } => {
@@ -176,10 +187,8 @@ impl Bridge {
                 node?.resume();
                 ready(ok(())).boxed()
             }
-            Request::Leave => {
-                self.session.end_peer(&node?, Node::leave).map(|left| ok(left?)).boxed()
-            }
-            Request::Stop => self.session.end_peer(&node?, Node::stop).map(ok).boxed(),
+            Request::Leave => self.end(&node?, Node::leave).map(|left| ok(left?)).boxed(),
+            Request::Stop => self.end(&node?, Node::stop).map(ok).boxed(),
             Request::Stopped => {
                 let (mut node, place) = (node?, self.node.clone());
                 let session = Arc::downgrade(&self.session);
@@ -196,6 +205,16 @@ impl Bridge {
                 .boxed()
             }
         })
+    }
+
+    /// Has the peer stop or leave, and then frees the API's port.
+    fn end<T>(
+        &self,
+        node: &Node,
+        how: fn(&Node) -> Pending<T>,
+    ) -> impl Future<Output = T> + use<T> {
+        let api = self.api.clone();
+        self.session.end_peer(node, how).inspect(move |_| drop(lock(&api).take()))
     }
 
     fn streams(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {

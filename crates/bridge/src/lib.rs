@@ -1,7 +1,6 @@
 //! A Murmuration peer as other languages see it.
 //!
-//! The daemon's HTTP API and the packages for Python and Node.js share the JSON defined here, so a
-//! new kind of [`Item`] reaches all three at once. The packages embed a peer through
+//! The packages for Python and Node.js speak the JSON of the HTTP API. They embed a peer through
 //! [`Bridge::call`] and [`Bridge::game`], their only native functions, so a new call needs no native code in either.
 //!
 //! ```
@@ -16,23 +15,15 @@
 #![forbid(unsafe_code)]
 
 mod bridge;
-mod game;
 mod owner;
-mod place;
-mod problem;
-mod reader;
 mod request;
-mod roll;
-mod stream;
 
 pub use bridge::{Answer, Bridge};
-pub use game::{PlayersReport, RevealedReport, ShowdownCall};
 #[doc(hidden)]
 pub use murmuration::forks;
+pub use murmuration_api::{
+    Accepted, Fate, GapItem, Item, Payload, Place, PlayersReport, Problem, Reader, RevealedReport,
+    RollReport, ShortfallReport, ShowdownCall,
+};
 pub use owner::{certify, settings_change};
-pub use place::Place;
-pub use problem::Problem;
-pub use reader::Reader;
 pub use request::read_game;
-pub use roll::{RollReport, ShortfallReport};
-pub use stream::{Accepted, Fate, GapItem, Item, Payload};

@@ -28,6 +28,10 @@ pub(crate) enum OwnerCall {
         player: String,
         owner_key: PathBuf,
     },
+    NameVoters {
+        voters: Vec<String>,
+        owner_key: PathBuf,
+    },
     Settings,
     ChangeSettings {
         settings: Value,
@@ -50,6 +54,11 @@ impl OwnerCall {
                 }
                 Self::Ban { player, owner_key } => {
                     node?.ban(&load(&owner_key)?, parse("player", &player)?).await?.into()
+                }
+                Self::NameVoters { voters, owner_key } => {
+                    let voters: Result<Vec<_>, _> =
+                        voters.iter().map(|it| parse("voters", it)).collect();
+                    node?.name_voters(&load(&owner_key)?, &voters?).await?.into()
                 }
                 Self::Settings => json!(node?.settings()),
                 Self::ChangeSettings { settings, owner_key } => {

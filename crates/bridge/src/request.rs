@@ -1,14 +1,13 @@
 //! The calls that a package can make, and how their arguments become the library's.
 
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
     Bytes, Cause, Coded, ErrorCode, HistoryId, ModuleSource, NewRoots, Options, PeerId, Phase,
     Topic, WorldFile, WorldSettings, parse_voters,
 };
+pub(crate) use murmuration_api::{bad_request, parse};
 use murmuration_game::{Module, run_script};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -34,6 +33,9 @@ pub(crate) enum Request {
     /// The peer's state, once it is not `last`.
     NextState {
         last: Option<(Phase, Cause)>,
+    },
+    ServeApi {
+        address: String,
     },
     Ticket,
     Link,
@@ -223,12 +225,4 @@ fn world_settings(
         bad_request(error.to_string().replace("unknown field", "a world has no setting"))
     };
     Ok(WorldSettings { voters, ..serde_json::from_value(given.into()).map_err(explain)? })
-}
-
-pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
-    text.parse().map_err(|error| bad_request(format!("`{name}`: {error}")))
-}
-
-pub(crate) fn bad_request(error: impl Display) -> Problem {
-    Problem::new(ErrorCode::BadRequest, error)
 }

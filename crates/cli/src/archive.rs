@@ -41,12 +41,16 @@ impl Archive {
 
     /// A snapshot with its place, unless its file is damaged.
     pub fn read(&self, position: Position) -> Option<(Bookmark, Bytes)> {
-        let file = Bytes::from(fs::read(self.path(position)).ok()?);
+        let file = fs::read(self.path(position)).ok()?.into();
+        Self::unpack(&file).filter(|it| it.0.position == position)
+    }
+
+    /// The same, given the contents of its file.
+    pub fn unpack(file: &Bytes) -> Option<(Bookmark, Bytes)> {
         let end = file.iter().position(|it| *it == b'\n')?;
         let (place, hash) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let (place, bytes) = (place.parse::<Bookmark>().ok()?, file.slice(end + 1..));
-        (place.position == position && blake3::hash(&bytes).to_hex().as_str() == hash)
-            .then_some((place, bytes))
+        (blake3::hash(&bytes).to_hex().as_str() == hash).then_some((place, bytes))
     }
 
     fn path(&self, position: Position) -> PathBuf {

@@ -10,29 +10,18 @@
 //! # }
 //! ```
 
-mod advice;
-mod api;
 mod archive;
-mod arrivals;
-mod client;
 mod daemon;
-mod data_dir;
-mod messages;
-mod proof;
-mod server;
 mod settings;
 mod signals;
-mod worker;
 
-pub use advice::remedy;
 pub use archive::Archive;
-pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
-pub use data_dir::{Addresses, check_tokens};
-pub use messages::{
-    Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GameReport, GapItem, Item,
-    LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report,
-    RollReport, ShortfallReport, SnapshotProgress, SnapshotReport, Turn, Unfetched, state_path,
+pub use murmuration_api::{
+    Accepted, Addresses, Answer, Client, ClientError, CouncilReport, Cursor, DesyncReport, Fate,
+    GameReport, GapItem, Item, Items, LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place,
+    Problem, Publication, Report, RollReport, ShortfallReport, SnapshotProgress, SnapshotReport,
+    Turn, Unfetched, check_tokens, remedy, state_path,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
 #[doc(hidden)]

@@ -68,6 +68,8 @@ enum Command {
     Tail(tail::Args),
     /// Say what a running peer is doing
     Status(status::Args),
+    /// List a running peer's world's members, with their roles, lag, lines and versions
+    Members(commands::members::Args),
     /// Explain why a peer cannot start, join or keep up
     Doctor(doctor::Args),
     /// Work out a world's fanouts, latency, upload and chance of a miss
@@ -135,6 +137,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Lookup(args) => args.run(output).await,
         Command::Tail(args) => args.run(output).await,
         Command::Status(args) => args.run(output).await,
+        Command::Members(args) => args.run(output).await,
         Command::Doctor(args) => args.run(output).await,
         Command::Plan(args) => args.run(output),
         Command::Repair(args) => args.run(output),

@@ -9,6 +9,7 @@ use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
 use murmuration::{Address, CheckpointId, NamedContact, Options, WorldFile};
+use murmuration_api::{Access, origin};
 
 /// What `--relay` carries at most, unless it is told: 100 Mbit/s.
 const RELAY_BYTES_PER_S: u64 = 12_500_000;
@@ -185,6 +186,12 @@ impl RunArgs {
 }
 
 impl PeerArgs {
+    pub(crate) fn access(&self) -> Access {
+        let mut access = Access::at(self.api);
+        (access.hosts, access.origins) = (self.allow_host.clone(), self.allow_origin.clone());
+        access
+    }
+
     pub(crate) fn archives(&self) -> bool {
         self.archive || crate::Archive::of(&self.data).exists()
     }
@@ -218,14 +225,5 @@ impl PeerArgs {
         options.retention_bytes = u64::from(retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
         Ok(options)
-    }
-}
-
-/// Browsers send an origin as scheme and host alone, so anything else would never match.
-fn origin(text: &str) -> Result<HeaderValue, &'static str> {
-    const EXPECTED: &str = "expected SCHEME://HOST[:PORT], with no path or wildcard";
-    match text.split_once("://") {
-        Some((_, host)) if !host.contains(['/', '*']) => text.parse().map_err(|_| EXPECTED),
-        _ => Err(EXPECTED),
     }
 }

@@ -1,4 +1,4 @@
-//! Certificates, bans and changes of the settings.
+//! Certificates, bans, changes of the settings and the voters, and the API.
 
 use std::ffi::c_char;
 use std::path::Path;
@@ -88,6 +88,42 @@ pub unsafe extern "C" fn murmuration_change_settings(
         let change = settings_change(parse(text(json, "json")?, "json")?).map_err(failure)?;
         let peer = required(peer, "peer")?.as_ref();
         peer.await_command(peer.node().change_settings(&owner_key(owner_key_file)?, change), tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Names the only peers that may vote, by their keys with spaces between. The outcome comes later, as an item with your `tag`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_name_voters(
+    peer: *mut Peer,
+    owner_key_file: *const c_char,
+    voters: *const c_char,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let voters = murmuration::parse_voters(text(voters, "voters")?.split_whitespace(), None);
+        let voters = voters.map_err(|it| Failure::argument("voters", it))?;
+        let peer = required(peer, "peer")?.as_ref();
+        peer.await_command(peer.node().name_voters(&owner_key(owner_key_file)?, &voters), tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Serves the HTTP API, the metrics and the status page until the peer stops, at an `address` or a port on loopback. NULL
+/// picks a free one there. Sets `*page_url`, which holds the token, and is valid until this thread asks for another string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_serve_api(
+    peer: *mut Peer,
+    address: *const c_char,
+    page_url: *mut *const c_char,
+) -> Code {
+    guard(|| unsafe {
+        let (peer, page_url) = (required(peer, "peer")?.as_ref(), required(page_url, "page_url")?);
+        let access = parse(optional_text(address, "address")?.unwrap_or("0"), "address")?;
+        let serving = murmuration_api::serve(&peer.node(), access);
+        let serving = serving.map_err(|it| failure(Problem::of(it)))?;
+        page_url.write(lend(serving.page_url()));
+        _ = peer.api.lock().map(|mut it| it.replace(serving));
         Ok(Code::Ok)
     })
 }

@@ -35,6 +35,7 @@ pub struct Peer {
     /// There always is one. A session replaces it when it repairs the peer.
     node: Mutex<Option<Node>>,
     session: Slot,
+    pub(crate) api: Mutex<Option<murmuration_api::Serving>>,
     inbox: Mutex<Inbox>,
     /// The last that was polled.
     roll: Arc<Mutex<Option<Roll>>>,
@@ -99,6 +100,7 @@ impl Peer {
             session: Slot::default(),
             inbox: Mutex::new(inbox),
             roll: Arc::default(),
+            api: Mutex::default(),
         })
     }
 
@@ -108,7 +110,9 @@ impl Peer {
 
     /// Waits for it to stop or leave, even if its session is repairing it.
     pub(crate) fn end<T>(&self, how: fn(&Node) -> Pending<T>) -> T {
-        block_on(self.session.end_peer(&self.node(), how))
+        let ended = block_on(self.session.end_peer(&self.node(), how));
+        drop(self.api.lock().map(|mut it| it.take()));
+        ended
     }
 
     pub(crate) fn game(&self, verb: &str, request: &str) -> Result<String, GameError> {

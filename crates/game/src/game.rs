@@ -105,6 +105,23 @@ pub fn is_snapshot(bytes: &Bytes) -> bool {
     Game::has_made(bytes)
 }
 
+/// What a snapshot holds.
+pub struct Contents {
+    /// The last position that it includes.
+    pub position: Position,
+    /// Each topic's state, or else the one, with the hash of that and of all else that peers agree on.
+    pub states: Vec<(Option<Topic>, State, [u8; 32])>,
+}
+
+impl Contents {
+    /// There are none unless a game with a module has made the snapshot.
+    pub fn of(snapshot: &Bytes) -> Option<Self> {
+        let Game { replicas, clock, .. } = Game::decode(snapshot)?;
+        let states = replicas.iter().map(|it| (it.topic.clone(), it.state.clone(), it.hash()));
+        Some(Self { position: clock.position, states: states.collect() })
+    }
+}
+
 impl Stage<'_> {
     /// Works on a replica. Unless it is the player's, its news is dropped.
     fn on<T>(

@@ -56,10 +56,13 @@ use std::time::Duration;
 pub use activation::activated_module;
 pub use chronicle::{Chronicle, LineCursor, Point};
 pub use error::GameError;
-pub use game::{SNAPSHOT_STEP, is_snapshot};
+pub use game::{Contents, SNAPSHOT_STEP, is_snapshot};
 pub use library::Load;
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};
+#[cfg(feature = "member")]
+#[doc(hidden)]
+pub use member::{Onlooker, Sight};
 pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 #[cfg(feature = "member")]
 pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};

@@ -82,6 +82,13 @@ impl View {
         self.replica.as_ref().map(|it| it.head.cursor).unwrap_or_default()
     }
 
+    /// If this is the view of a [`News::Loaded`], all news after the result will follow.
+    #[doc(hidden)]
+    pub fn start_of(&self, news: &News) -> Cursor {
+        // The news of the world's beginning is yet to come.
+        if *news == News::Loaded(Position(0)) { Cursor::default() } else { self.cursor() }
+    }
+
     /// Whether a cursor names news that this game has not had and never will, after a rescue or a recovery. That means
     /// something only once the game has caught up. `is_given_up` has the peer's word on a place.
     pub fn will_never_reach(

@@ -91,6 +91,8 @@ pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::module_store::{has_modules, stored_module};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::snapshot_store::stored_snapshot;
 pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};

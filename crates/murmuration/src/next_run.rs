@@ -82,6 +82,7 @@ impl Node {
             unreachable!("only this ends a beginning")
         };
         let is_wanted = farewells.is_empty();
+        next.filter(|_| is_wanted).into_iter().for_each(|it| self.pass_companions_to(it));
         next.filter(|_| !is_wanted).into_iter().for_each(|it| it.stop().wait());
         farewells.into_iter().for_each(|it| it.say(Stopped::Shutdown));
         Some(started.unwrap_or_else(|panic| resume_unwind(panic))).filter(|_| is_wanted)

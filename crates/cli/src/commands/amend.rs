@@ -1,7 +1,7 @@
 //! `murmuration world set` and `settings`.
 
 use anyhow::ensure;
-use murmuration::{NamedContact, Settings, SettingsChange};
+use murmuration::{NamedContact, PeerId, Settings, SettingsChange};
 
 use super::owner::Owner;
 use super::{Output, Peer};
@@ -47,6 +47,10 @@ pub struct Set {
     #[arg(long, value_name = "CONTACT", num_args = 0.., value_delimiter = ',')]
     lasting_contacts: Option<Vec<NamedContact>>,
 
+    /// The only peers that may vote, of which most must be members; this is changed by itself
+    #[arg(long, value_name = "KEY", num_args = 1.., value_delimiter = ',')]
+    voters: Vec<PeerId>,
+
     #[command(flatten)]
     peer: Peer,
 }
@@ -64,8 +68,17 @@ impl Set {
             epoch_rounds: self.epoch_rounds,
             lasting_contacts: self.lasting_contacts,
         };
-        ensure!(change != SettingsChange::default(), "name a setting to change; --help lists them");
+        let (has_settings, has_voters) =
+            (change != SettingsChange::default(), !self.voters.is_empty());
+        ensure!(has_settings || has_voters, "name a setting to change; --help lists them");
+        ensure!(!(has_settings && has_voters), "change --voters in a command of its own");
         let ((world, key), client) = (self.owner.load()?, self.peer.client()?);
+        if has_voters {
+            let present = client.voters().await?.try_into()?;
+            client.enact(&key.name_voters(&world, &present, &self.voters)).await?;
+            let voters = client.voters().await?;
+            return Ok(output.print(&voters, super::members::describe(&voters))?);
+        }
         let new = change.after(&client.settings().await?)?;
         client.enact(&key.amend(&world, new.clone())).await?;
         print(&new, output)

@@ -19,6 +19,8 @@ pub enum Command {
     Activate(Activate),
     /// Print a stretch of the game's past as JSON lines of outcomes, news and changed entries, or its state at a place
     Replay(super::replay::Replay),
+    /// Show where two states differ, and fail if they do
+    Diff(super::diff::Diff),
 }
 
 #[derive(clap::Args)]
@@ -61,6 +63,7 @@ impl Command {
         match self {
             Self::Build(build) => build.run(output),
             Self::Activate(activate) => activate.run(output).await,
+            Self::Diff(diff) => diff.run(output).await,
             Self::Replay(replay) => replay.run().await,
         }
     }

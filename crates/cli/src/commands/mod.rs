@@ -1,12 +1,14 @@
 //! The commands that finish and exit, and what they share.
 
 mod amend;
+mod diff;
 pub mod doctor;
 pub mod friends;
 pub mod game;
 pub mod id;
 pub mod log;
 pub mod lookup;
+pub mod members;
 pub mod migrate;
 mod owner;
 pub mod plan;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Answer, Peer, World, eventually};
 use crate::openapi;
 
-const MARKET: &str = r#"
+pub const MARKET: &str = r#"
 import { Game, Illegal } from "murmuration-peer";
 
 export default class Market extends Game {
@@ -33,13 +33,13 @@ export default class Market extends Game {
 "#;
 
 impl World {
-    fn build(&self, name: &str, source: &str) {
+    pub fn build(&self, name: &str, source: &str) {
         fs::write(self.path(&format!("{name}.js")), source).unwrap();
         self.succeeds(&format!("game build {name}.js --out {name}.wasm"));
     }
 
     /// Its file `world` names the market.
-    fn with_market(flags: &str) -> Self {
+    pub fn with_market(flags: &str) -> Self {
         let world = Self::new();
         ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
         world.build("market", MARKET);
@@ -49,7 +49,7 @@ impl World {
 }
 
 impl Peer {
-    fn playing(self) -> Self {
+    pub fn playing(self) -> Self {
         eventually("its game is ready", || {
             (self.status()["game"]["state"] == "ready").then_some(())
         });
@@ -57,7 +57,7 @@ impl Peer {
     }
 
     /// Makes a move exactly once, however busy the machine is.
-    fn play_as(&self, key: &str, action: Value) -> Value {
+    pub fn play_as(&self, key: &str, action: Value) -> Value {
         let call = || {
             self.call("POST /v1/moves", &[("idempotency-key", key)], action.to_string().as_bytes())
         };
@@ -67,17 +67,17 @@ impl Peer {
         .ok()
     }
 
-    fn play(&self, action: Value) -> Value {
+    pub fn play(&self, action: Value) -> Value {
         self.play_as(&fastrand::u64(..).to_string(), action)
     }
 
-    fn state(&self, query: &str) -> Answer {
+    pub fn state(&self, query: &str) -> Answer {
         eventually("it has a state", || {
             Some(self.get(&format!("/v1/state?{query}"))).filter(|it| it.status != 503)
         })
     }
 
-    fn reaches(&self, other: &Peer) {
+    pub fn reaches(&self, other: &Peer) {
         let of = |peer: &Peer| {
             let state = peer.state("").ok();
             ["position", "hash", "current_hash", "value"].map(|it| state[it].clone())
@@ -85,7 +85,7 @@ impl Peer {
         eventually("the states are equal", || (of(self) == of(other)).then_some(()));
     }
 
-    fn news(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
+    pub fn news(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
         let line = format!("GET /v1/news?{query}");
         let (head, body) = self.send(&line, &[], b"").unwrap().into_parts();
         assert_eq!(head.status, 200);

@@ -3,6 +3,8 @@
 //! `reading` follows the stream, `stuck` has what a game does when it cannot, and `patching` the owner's side of an
 //! activation. This file has the player's side: outcomes, sending, and batches for the screen.
 
+#[cfg(feature = "member")]
+mod copies;
 mod feed;
 mod link;
 #[cfg(feature = "member")]
@@ -86,6 +88,8 @@ pub(crate) struct Engine {
     guess: Option<Prediction>,
     #[cfg(feature = "member")]
     patches: std::collections::VecDeque<patching::Patching>,
+    #[cfg(feature = "member")]
+    copies: Option<copies::Copies>,
 }
 
 /// What the engine has to go on from.
@@ -134,6 +138,8 @@ impl Engine {
             guess: None,
             #[cfg(feature = "member")]
             patches: Default::default(),
+            #[cfg(feature = "member")]
+            copies: None,
         }
     }
 
@@ -373,6 +379,8 @@ impl Engine {
             self.view = view.clone();
         }
         let mut parts = self.feed.finish(view);
+        #[cfg(feature = "member")]
+        self.copies.iter_mut().for_each(|it| it.add(&parts));
         let has_news = parts.iter().any(|it| matches!(it, Part::News(_)));
         parts.push_back(Part::FirstWaiting(lock(&self.desk.player.outbox).first_waiting()));
         let guess = (self.manner.predicts && wants_guesses).then(|| self.predict(link)).flatten();

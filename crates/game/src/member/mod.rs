@@ -1,6 +1,7 @@
 //! A game on a member. Its engine has a thread of its own, so neither the screen nor a vote waits for a rule.
 
 mod link;
+mod onlooker;
 mod repair;
 mod saver;
 mod session;
@@ -18,6 +19,8 @@ use murmuration::{Delivery, Gap, HAS_GAME, Node, Position, Stopped, Topic};
 use murmuration_module::Module;
 
 use self::link::Member;
+use self::onlooker::Showing;
+pub use self::onlooker::{Onlooker, Sight};
 pub(crate) use self::repair::Restarts;
 pub use self::session::{Activation, JsonSession};
 pub(crate) use self::signal::Signal;
@@ -49,6 +52,7 @@ pub(crate) struct Shared {
     /// The thread sets this before it stops its peer for a repair. Whoever passes on the new peer clears it.
     pub is_repairing: tokio::sync::watch::Sender<bool>,
     restarts: Arc<Restarts>,
+    orders: mpsc::Sender<Order>,
 }
 
 impl Shared {
@@ -97,7 +101,7 @@ impl Shared {
         self: &Arc<Self>,
         opening: &Opening,
         is_stepwise: bool,
-        orders: &mpsc::Receiver<Order>,
+        (orders, showing): (&mpsc::Receiver<Order>, &mut Showing),
     ) -> Result<(), GameError> {
         self.lie_dormant()?;
         let mut link = Member::new(self.clone(), self.open_outbox()?, opening);
@@ -117,6 +121,7 @@ impl Shared {
             if !lock(&self.desk.tray).batches.is_empty() {
                 self.news.notify();
             }
+            showing.review(&mut engine);
             if !has_more {
                 self.work.wait(seen, TICK);
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use murmuration::{Node, OwnerKey, StartError, Stopped, Topic};
 use murmuration_module::{Prepared, State};
 
-use super::{Restarts, Shared};
+use super::{Restarts, Shared, Showing};
 use crate::engine::Order;
 use crate::outbox::Outbox;
 use crate::player::Player;
@@ -37,7 +37,6 @@ pub struct Activation {
 pub struct JsonSession {
     pub(crate) screen: Screen,
     pub(crate) shared: Arc<Shared>,
-    orders: mpsc::Sender<Order>,
     thread: Option<JoinHandle<()>>,
     process: u32,
 }
@@ -77,6 +76,7 @@ impl JsonSession {
         let mut screen = Screen::new(player, &opening, random);
         let (has_played, work, news, is_closed, is_repairing) = Default::default();
         let (desk, node, topic) = (screen.desk.clone(), node.into(), opening.topic.clone());
+        let (orders, inbox) = mpsc::channel();
         let shared = Arc::new(Shared {
             desk,
             node,
@@ -87,16 +87,21 @@ impl JsonSession {
             is_closed,
             is_repairing,
             restarts,
+            orders,
         });
         if !opening.is_daemon {
             shared.open_outbox()?;
             screen.note_moves();
         }
-        let ((orders, inbox), own) = (mpsc::channel(), shared.clone());
+        let (mut showing, own) = (Showing::new(shared.clone()), shared.clone());
         let run = move || {
-            let ran = catch_unwind(AssertUnwindSafe(|| own.run(&opening, is_stepwise, &inbox)));
+            let ran = catch_unwind(AssertUnwindSafe(|| {
+                own.run(&opening, is_stepwise, (&inbox, &mut showing))
+            }));
             let error = ran.unwrap_or(Err(Stopped::Panicked.into())).err();
-            lock(&own.desk.tray).ended.get_or_insert(error.unwrap_or(Stopped::Shutdown.into()));
+            let error = error.unwrap_or(Stopped::Shutdown.into());
+            let why = lock(&own.desk.tray).ended.get_or_insert(error).clone();
+            showing.end(Some(why).filter(|_| !own.is_closed()));
             own.news.notify();
         };
         let thread = std::thread::Builder::new()
@@ -104,7 +109,7 @@ impl JsonSession {
             .stack_size(STACK_BYTES)
             .spawn(run);
         let thread = thread.map_err(|it| GameError::Restart(StartError::Thread(it).into()))?;
-        Ok(Self { screen, shared, orders, thread: Some(thread), process: std::process::id() })
+        Ok(Self { screen, shared, thread: Some(thread), process: std::process::id() })
     }
 
     /// A forked process lacks the rules' thread, and would write over its parent's moves in the outbox.
@@ -180,22 +185,10 @@ impl JsonSession {
     pub fn activate(
         &mut self,
         owner: &OwnerKey,
-        Activation { module, rescue }: Activation,
+        activation: Activation,
     ) -> Result<MoveId, GameError> {
         self.screen.check_open()?;
-        if owner.identity().id() != self.shared.desk.player.world.owner {
-            return Err(GameError::bad_request("that is not the key of this world's owner"));
-        }
-        // The rest takes longer than a frame, so the rules' thread does it.
-        Prepared::glance_at(&module).map_err(GameError::bad_request)?;
-        self.shared.open_outbox()?;
-        let id = lock(&self.shared.desk.player.outbox).spare_id();
-        let date_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        self.orders
-            .send(Order { id, owner: owner.identity(), module, rescue, date_ms })
-            .map_err(|_| Stopped::Shutdown)?;
-        self.shared.work.notify();
-        Ok(id)
+        self.shared.activate(owner, activation)
     }
 
     /// Takes the news that has come, up to what fits in a frame. Call it once a frame.
@@ -279,10 +272,7 @@ impl JsonSession {
 
     /// Whether the rules know this key by that account.
     pub fn is_named(&self) -> bool {
-        self.view()
-            .replica
-            .as_ref()
-            .is_some_and(|it| self.shared.desk.player.unshown_account(&it.record).is_none())
+        self.shared.is_named_in(self.view())
     }
 
     /// Whether the state has caught up with the world, and moves are being sent.
@@ -311,6 +301,34 @@ impl JsonSession {
         outbox
             .flush()
             .unwrap_or_else(|error| tracing::warn!(%error, "a power cut may lose the last moves"));
+    }
+}
+
+impl Shared {
+    pub(super) fn is_named_in(&self, view: &View) -> bool {
+        view.replica
+            .as_ref()
+            .is_some_and(|it| self.desk.player.unshown_account(&it.record).is_none())
+    }
+
+    pub(super) fn activate(
+        &self,
+        owner: &OwnerKey,
+        Activation { module, rescue }: Activation,
+    ) -> Result<MoveId, GameError> {
+        if owner.identity().id() != self.desk.player.world.owner {
+            return Err(GameError::bad_request("that is not the key of this world's owner"));
+        }
+        // The rest takes longer than a frame, so the rules' thread does it.
+        Prepared::glance_at(&module).map_err(GameError::bad_request)?;
+        self.open_outbox()?;
+        let id = lock(&self.desk.player.outbox).spare_id();
+        let date_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.orders
+            .send(Order { id, owner: owner.identity(), module, rescue, date_ms })
+            .map_err(|_| Stopped::Shutdown)?;
+        self.work.notify();
+        Ok(id)
     }
 }
 

@@ -26,6 +26,15 @@ pub struct Session<G> {
     predicted: Option<(State, G)>,
 }
 
+/// An engine keeps its session where any thread can reach it, as Bevy does a resource.
+const _: () = {
+    const fn is_a_resource<T: Send + Sync + 'static>() {}
+    #[expect(dead_code, reason = "it only has to compile")]
+    const fn session<G: Send + Sync + 'static>() {
+        is_a_resource::<Session<G>>();
+    }
+};
+
 impl<G: Versions> Session<G> {
     /// The game on this peer. It goes on from its last snapshot, and sends what is left in its outbox.
     pub fn new(node: Node) -> Result<Self, GameError> {

@@ -373,6 +373,14 @@ fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
+/// The game's bytes in a file of `snapshots/`, unless it is no such file or is damaged. The peer may be running.
+pub fn stored_snapshot(path: &Path) -> Option<Bytes> {
+    let entry = read_header(path).ok()?;
+    let Offer { position, bytes, .. } = entry.manifest.offer();
+    let snapshot = Snapshot { position, bytes: entry.read(0..bytes as usize).ok()? };
+    (Manifest::of(&snapshot)?.offer() == entry.manifest.offer()).then_some(snapshot.bytes)
+}
+
 fn read_header(path: &Path) -> io::Result<Entry> {
     let mut file = File::open(path)?;
     let (mut magic, mut length) = ([0; 8], [0; 4]);

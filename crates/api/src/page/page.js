@@ -149,6 +149,7 @@ function drawStatus(status) {
     "gaps-note": `${whole(status.totals.late_events)} late events since the start`,
     contact: status.contact,
   })) write(id, text);
+  $("browser").hidden = !status.game;
   $("warning").hidden = !$("warning").textContent;
 
   const trip = (link) => (!link.alive ? "quiet" : link.round_trip_ms === null ? "alive" : `${rounded(link.round_trip_ms)} ms`);
@@ -167,8 +168,8 @@ function show(part) {
 
 // Gets a path, or null if what answers does not have the token. Anyone can take the port of a peer that is down,
 // and pass a challenge on to the peer, so the token only signs the request.
-async function get(token, path) {
-  const send = (headers) => fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(3000) });
+async function get(token, path, patience = 3000) {
+  const send = (headers) => fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(patience) });
   // Browsers give no cryptography to a page that came over plain HTTP from another machine.
   if (!crypto.subtle) return send({ Authorization: `Bearer ${token}` });
   const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
@@ -209,6 +210,94 @@ async function refresh() {
     drawState("unreachable", "the peer does not answer: it has stopped, or is paused. Still trying.");
   }
 }
+
+/** Keeps a card up to date while it is in view. Returns a function that has it ask again at once. */
+function follow(id, everyMs, query, draw) {
+  let [isInView, latest, timer] = [false, 0];
+  async function ask() {
+    clearTimeout(timer);
+    const turn = ++latest;
+    if (isInView && !document.hidden && sessionStorage.token) {
+      const answer = await get(sessionStorage.token, query(), 15000).then((it) => it.json()).catch(() => null);
+      if (turn !== latest) return;
+      if (answer) draw(answer);
+    }
+    timer = setTimeout(ask, everyMs);
+  }
+  new IntersectionObserver((entries) => {
+    isInView = entries.at(-1).isIntersecting;
+    ask();
+  }).observe($(id));
+  return ask;
+}
+
+/** Leaves what has not changed alone, so that it stays selected and keeps the focus. */
+function patch(old, fresh) {
+  fresh.forEach((node, at) => {
+    const own = old.childNodes[at];
+    if (!own) old.append(node);
+    else if (own.isEqualNode(node)) return;
+    else if (own.nodeType === 1 && own.cloneNode().isEqualNode(node.cloneNode())) patch(own, [...node.childNodes]);
+    else own.replaceWith(node);
+  });
+  while (old.childNodes.length > fresh.length) old.lastChild.remove();
+}
+
+const listed = (...words) => words.filter(Boolean).join(", ");
+const GAMES = { ready: ["live", "Ready"], waiting: ["joining", "Waiting"], desync: ["diverged", "Desync"], rules: ["diverged", "Lacks the rules"] };
+
+function memberRow({ id, role, named, standing, line, relayed, silent, says }) {
+  const cell = (text, state) => element("td", state ? { "data-state": state } : {}, text || "–");
+  const game = says?.game;
+  return element("tr", {},
+    cell(element("code", { title: id }, id)),
+    cell(listed(role, named && "named", standing !== "member" && standing)),
+    says ? cell(STATES[says.state], says.state) : cell(silent ? "Silent" : "Not asked", silent && "unreachable"),
+    cell(says && listed(says.lag_ms < 2000 ? `${says.lag_ms} ms` : duration(says.lag_ms / 1000), says.positions_behind > 0 && `${whole(says.positions_behind)} behind`), says?.lag_ms >= 2000 && "holding"),
+    cell(listed(says && `${rounded(says.uplink_bytes_per_s / 125e3)} Mbit/s`, line, relayed && "relayed")),
+    cell(says && `${says.version}, ledger ${says.ledger_version}`),
+    cell(game && listed(GAMES[game.state][1], game.version !== null && `version ${game.version}`), game && GAMES[game.state][0]),
+  );
+}
+
+const askMembers = follow("roster", 3000, () => `v1/members?${new URLSearchParams({ from: $("roster-from").value, only_voters: $("only-voters").checked })}`, ({ members = [], next, message }) => {
+  write("roster-note", message ?? `${members.length} shown`);
+  patch($("roster-rows"), members.map(memberRow));
+  Object.assign($("roster-next"), { hidden: !next, value: next });
+});
+for (const id of ["roster-from", "only-voters"]) $(id).addEventListener("change", askMembers);
+$("roster-next").addEventListener("click", () => {
+  $("roster-from").value = $("roster-next").value;
+  askMembers();
+});
+
+// Values come as text, since a browser would round large numbers.
+let place = { path: "" };
+const askEntries = follow("browser", 1000, () => `v1/entries?${new URLSearchParams(place)}`, ({ position, entries = [], next, text, message }) => {
+  const link = (path, name) => element("a", { href: "#", "data-path": path, title: name }, name);
+  const names = place.path.split("/").slice(1);
+  const crumb = (name, at) => [element("span", {}, " / "), link(`/${names.slice(0, at + 1).join("/")}`, name.replaceAll("~1", "/").replaceAll("~0", "~"))];
+  const row = ({ name, rows, text }) => element("li", {},
+    link(`${place.path}/${name.replaceAll("~", "~0").replaceAll("/", "~1")}`, name),
+    text === null ? element("small", {}, `a table of ${whole(rows)} ${rows === 1 ? "row" : "rows"}`) : element("code", {}, text));
+  const lone = text ? element("li", {}, element("code", {}, text)) : element("li", { class: "empty" }, message ?? "Nothing is here.");
+  write("browser-note", message ? "" : `at position ${whole(position)}`);
+  patch($("crumbs"), [link("", "All"), ...names.flatMap(crumb)]);
+  patch($("entries"), entries.length > 0 ? entries.map(row) : [lone]);
+  Object.assign($("browser-next"), { hidden: typeof next !== "string", value: next });
+});
+function browse(to) {
+  place = to;
+  askEntries();
+}
+$("browser").addEventListener("click", (event) => {
+  const { path } = event.target.dataset;
+  if (path === undefined) return;
+  event.preventDefault();
+  browse({ path });
+});
+$("browser-path").addEventListener("change", ({ target }) => browse({ path: target.value.trim().replace(/^\/?(?=.)/, "/").replace(/\/$/, "") }));
+$("browser-next").addEventListener("click", () => browse({ path: place.path, after: $("browser-next").value }));
 
 $("login").addEventListener("submit", (event) => {
   event.preventDefault();

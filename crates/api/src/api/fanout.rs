@@ -6,8 +6,8 @@ use std::future::pending;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use crate::Reader;
 use murmuration::{Bookmark, Bytes, Position, Stopped};
-use murmuration_bridge::Reader;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 

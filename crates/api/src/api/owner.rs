@@ -3,12 +3,14 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
-use murmuration::{ChangeError, CommandError, OwnerKey, Rejected, Settings, SettingsChange};
+use murmuration::{
+    ChangeError, CommandError, OwnerKey, Rejected, Settings, SettingsChange, parse_voters,
+};
 use serde::Deserialize;
 
 use super::request::Upload;
 use super::{ApiError, Shared, request};
-use crate::RollReport;
+use crate::{RollReport, VotersReport};
 
 /// A recovery is under one datagram's worth of bytes, in hex.
 const MAX_COMMAND_BYTES: usize = 4096;
@@ -33,6 +35,24 @@ struct Amendment {
 struct Ban {
     player: String,
     owner_key: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Naming {
+    voters: Vec<String>,
+    owner_key: String,
+}
+
+pub(super) async fn name_voters(
+    State(api): Shared,
+    mut body: Upload,
+) -> Result<Json<VotersReport>, ApiError> {
+    let Naming { voters, owner_key } = body.json(MAX_COMMAND_BYTES).await?;
+    let key: OwnerKey = owner_key.parse().map_err(ApiError::bad_request)?;
+    let voters = parse_voters(voters.iter().map(String::as_str), None);
+    api.node.name_voters(&key, &voters.map_err(ApiError::bad_request)?).await?;
+    Ok(Json(api.node.voters().into()))
 }
 
 pub(super) async fn settings(State(api): Shared) -> Json<Settings> {

@@ -67,7 +67,7 @@ fn an_event_is_written_as_serde_would() {
             time_ms: 0,
             broadcaster: "0a1b".into(),
             topic: payload.try_into().ok(),
-            payload: murmuration_bridge::Payload(payload.into()),
+            payload: crate::Payload(payload.into()),
         };
         let mut line = Vec::new();
         write_line(&item, &mut line);

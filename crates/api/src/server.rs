@@ -7,7 +7,7 @@
 //! answer is an endless stream moves to the other, so no number of readers can delay a call.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,6 +20,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use murmuration::forks::Held;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
@@ -77,8 +78,22 @@ pub(crate) struct LocalPort(pub u16);
 #[derive(Clone, Copy)]
 pub(crate) struct IsStream;
 
-pub(crate) struct Server {
+/// Where a client on this machine finds a listener that is bound to `addr`.
+pub(crate) fn dialable(mut addr: SocketAddr) -> SocketAddr {
+    if addr.ip().is_unspecified() {
+        addr.set_ip(if addr.is_ipv4() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            Ipv6Addr::LOCALHOST.into()
+        });
+    }
+    addr
+}
+
+/// A port that is bound, and the threads that will serve it.
+pub struct Server {
     listener: TcpListener,
+    held: Held,
     max_connections: usize,
     calls: Worker,
     /// It has no sockets of its own, so waking it takes a system call only if it sleeps.
@@ -86,18 +101,23 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    /// Takes the port.
     pub fn bind(addr: SocketAddr) -> io::Result<Self> {
         let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // On Unix this lets a restart take the port back at once. On Windows it would share it.
         socket.set_reuseaddr(cfg!(unix))?;
         socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
         socket.bind(addr)?;
+        if !addr.ip().is_loopback() {
+            tracing::warn!(api = %addr, "the API is open to the network, and its token is not encrypted");
+        }
         let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES)?;
         let max_connections = files.saturating_sub(RESERVED_FILES).clamp(1, MAX_CONNECTIONS);
         let calls = Worker::start("murmuration-api", Builder::enable_io)?;
         let streams = Worker::start("murmuration-streams", |it| it)?;
         let _entered = calls.runtime.enter();
         Ok(Self {
+            held: Held::new(&socket),
             listener: socket.listen(4096)?,
             max_connections: max_connections as usize,
             calls,
@@ -105,6 +125,7 @@ impl Server {
         })
     }
 
+    /// What it is bound to.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
     }
@@ -117,7 +138,7 @@ impl Server {
     }
 
     /// Serves until `stop` resolves, or this future is dropped.
-    pub async fn serve<T: Send + 'static>(
+    pub(crate) async fn serve<T: Send + 'static>(
         self,
         router: Router,
         stop: impl Future<Output = T> + Send + 'static,
@@ -184,7 +205,7 @@ impl Server {
                 }
             }
         };
-        drop((self.listener, closing, closings, keys));
+        drop((self.held, self.listener, closing, closings, keys));
         let _ = timeout(FAREWELL, async { while connections.join_next().await.is_some() {} }).await;
         outcome
     }

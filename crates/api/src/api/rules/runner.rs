@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use murmuration::{Node, OwnerKey, Position};
+use murmuration::{Bytes, Node, OwnerKey, PeerId, Position};
 use murmuration_game::{
-    Activation, GameError, JsonSession, MoveId, News, Notice, Opening, Outcome, View, Wait,
+    Activation, Cursor, GameError, JsonSession, MoveId, News, Notice, Opening, Outcome, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
@@ -22,9 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// What a program that embeds the daemon does with each piece of news, and the state just after it.
-pub(crate) type Screen = Arc<dyn Fn(&News, &View) + Send + Sync>;
+pub type Screen = Arc<dyn Fn(&News, &View) + Send + Sync>;
 
-type Reply<T> = oneshot::Sender<Result<T, GameError>>;
+pub(super) type Reply<T> = oneshot::Sender<Result<T, GameError>>;
 
 pub(super) enum Order {
     Commit(String, Vec<u8>, Reply<()>),
@@ -47,6 +47,64 @@ pub(super) struct Board {
     last_failure: Option<String>,
 }
 
+/// A piece of news for the board, with its line.
+pub(super) struct Posting {
+    notice: Notice,
+    /// If it is `Loaded`, all news after this will follow.
+    start: Cursor,
+    line: Bytes,
+}
+
+impl Posting {
+    pub fn new(notice: Notice, start: Cursor) -> Self {
+        let mut line = serde_json::to_vec(&notice).expect("news has JSON");
+        line.push(b'\n');
+        Self { notice, start, line: line.into_boxed_slice().into() }
+    }
+}
+
+impl Board {
+    pub fn starting() -> Self {
+        Self { waiting: Some((Wait::Joining, "the game is starting".into())), ..Self::default() }
+    }
+
+    /// Takes news, and the view that it has led to. Returns what it has settled.
+    pub fn take(
+        &mut self,
+        batch: Vec<Posting>,
+        view: View,
+        (me, is_named): (PeerId, bool),
+    ) -> Vec<(MoveId, Outcome, Position)> {
+        let (now, mut settled) = (Instant::now(), Vec::new());
+        (self.passed, self.view, self.is_named) = (view.position(), view, is_named);
+        for Posting { notice: Notice { news, cursor }, start, line } in batch {
+            if let Some(words) = failure(&news) {
+                (self.failures, self.last_failure) = (self.failures + 1, Some(words.into()));
+            }
+            match news {
+                News::Loaded(_) => {
+                    self.feed.restart(start);
+                    continue;
+                }
+                News::Settled { id, outcome, position, .. } => {
+                    settled.push((id, outcome, position));
+                    continue;
+                }
+                // A program's session may have these, which are no part of the API's stream.
+                News::Tentative { .. } | News::Withdrawn(_) => continue,
+                News::Move { position, event, outcome, .. } if event.broadcaster == me => {
+                    self.feed.settle(position, event, outcome)
+                }
+                News::Waiting(cause, words) => self.waiting = Some((cause, words)),
+                News::Ready => self.waiting = None,
+                _ => {}
+            }
+            self.feed.push(cursor.unwrap_or(self.feed.cursor()), line, now);
+        }
+        settled
+    }
+}
+
 /// The daemon's session, which closes when this is dropped.
 pub(crate) struct Runner {
     pub(super) board: watch::Receiver<Board>,
@@ -60,8 +118,7 @@ pub(crate) struct Runner {
 
 impl Runner {
     pub fn start(node: &Node, screen: Option<Screen>) -> std::io::Result<Self> {
-        let waiting = Some((Wait::Joining, "the game is starting".into()));
-        let (post, board) = watch::channel(Board { waiting, ..Board::default() });
+        let (post, board) = watch::channel(Board::starting());
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let open = if screen.is_some() { JsonSession::open } else { JsonSession::open_in_batches };
@@ -79,15 +136,23 @@ impl Runner {
                 post.send_modify(|board| board.ended = Some(why));
             }
         })?;
+        Ok(Self::new(node, board, orders))
+    }
+
+    pub(super) fn new(
+        node: &Node,
+        board: watch::Receiver<Board>,
+        orders: mpsc::Sender<Order>,
+    ) -> Self {
         let is_founded_with_module = node.world().module().is_some();
         let has_kept_one = murmuration::has_modules(&node.options().data_dir);
-        Ok(Self {
+        Self {
             board,
             orders,
             resumed_at: node.place().position,
             is_founded_with_module,
             has_kept_one,
-        })
+        }
     }
 
     /// Whether the world plays by a module, as far as this peer knows.
@@ -109,7 +174,7 @@ impl Runner {
         Some(GameReport { hash: tokio::task::spawn_blocking(hash).await.ok()?, ..report })
     }
 
-    /// There is none in a world with no module, or if the program that embeds the daemon has the session.
+    /// There is none in a world with no module, or with no session to show.
     pub fn report(&self) -> Option<(GameReport, View)> {
         let has_module = self.has_module();
         let board = self.board.borrow();
@@ -198,46 +263,20 @@ impl Desk<'_> {
         while let Ok(Some(news)) = next {
             self.screen.iter().for_each(|show| show(&news, self.session.view()));
             self.log(&news);
-            let (cursor, loaded) = (self.session.cursor(), self.session.view().cursor());
-            let notice = Notice { cursor: has_cursor(&news).then_some(cursor), news };
-            let mut line = serde_json::to_vec(&notice).expect("news has JSON");
-            line.push(b'\n');
-            batch.push((notice, loaded, line.into_boxed_slice().into()));
+            let (cursor, start) = (self.session.cursor(), self.session.view().start_of(&news));
+            batch.push(Posting::new(
+                Notice { cursor: has_cursor(&news).then_some(cursor), news },
+                start,
+            ));
             next = match batch.len() < MOST_AT_ONCE || !self.session.is_in_step() {
                 true => self.session.next_timeout(Duration::ZERO),
                 false => Ok(None),
             };
         }
-        let (view, now, me) =
-            (self.session.view().clone(), Instant::now(), self.session.node().id());
+        let Self { session, post, .. } = self;
+        let (view, player) = (session.view().clone(), (session.node().id(), session.is_named()));
         let mut settled = Vec::new();
-        self.post.send_modify(|board| {
-            board.passed = view.position();
-            (board.view, board.is_named) = (view, self.session.is_named());
-            for (Notice { news, cursor }, loaded, line) in batch {
-                if let Some(words) = failure(&news) {
-                    (board.failures, board.last_failure) = (board.failures + 1, Some(words.into()));
-                }
-                match news {
-                    News::Loaded(at) => {
-                        // The news of the world's beginning is yet to come.
-                        board.feed.restart(if at.0 == 0 { Default::default() } else { loaded });
-                        continue;
-                    }
-                    News::Settled { id, outcome, position, .. } => {
-                        settled.push((id, outcome, position));
-                        continue;
-                    }
-                    News::Move { position, event, outcome, .. } if event.broadcaster == me => {
-                        board.feed.settle(position, event, outcome)
-                    }
-                    News::Waiting(cause, words) => board.waiting = Some((cause, words)),
-                    News::Ready => board.waiting = None,
-                    _ => {}
-                }
-                board.feed.push(cursor.unwrap_or(board.feed.cursor()), line, now);
-            }
-        });
+        post.send_modify(|board| settled = board.take(batch, view, player));
         for (id, outcome, position) in settled {
             if let Some((_, reply)) = self.activations.extract_if(.., |it| it.0 == id).next() {
                 _ = reply.send(Ok((outcome, position)));

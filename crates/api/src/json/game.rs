@@ -6,8 +6,7 @@ use std::time::Duration;
 use murmuration::{Node, PeerId, Players, Position, Revealed, Showdown, ShowdownError};
 use serde::{Deserialize, Serialize};
 
-use crate::request::parse;
-use crate::{Payload, Problem};
+use crate::{Payload, Problem, parse};
 
 /// Who is in the world.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use murmuration::{Cause, CouncilStatus, Offer, Phase, Reach};
-pub use murmuration_bridge::{
-    Accepted, Fate, GapItem, Item, Payload, Place, Problem, RollReport, ShortfallReport,
-};
 use serde::{Deserialize, Serialize};
+
+use crate::{Accepted, GapItem, Payload, Place, Problem, ShortfallReport};
 
 /// The most events in one `POST /v1/batch`.
 pub const MAX_BATCH_EVENTS: usize = 1000;

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use murmuration::{
     Coded, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
 };
-use murmuration_game::{Activation, Field, GameError, Outcome, View, Wait};
+use murmuration_game::{Activation, Cursor, Field, GameError, Outcome, View, Wait};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
@@ -42,7 +42,9 @@ impl From<GameError> for ApiError {
         match error {
             GameError::Stopped(stopped) => stopped.into(),
             GameError::BadRequest(why) => Self::bad_request(why),
-            GameError::InUse => no_game("the program that this peer is in runs its game; ask that"),
+            GameError::InUse => {
+                no_game("the program that this peer is in has no session that the API can show")
+            }
             error => Self::unavailable(error.code(), error),
         }
     }
@@ -77,6 +79,18 @@ impl Api {
                 ApiError::unavailable("game_waits", format!("the game is not ready: {why}"))
             }
         })
+    }
+
+    /// The state to show, and the last news that it includes.
+    pub(super) async fn final_view(&self) -> Result<(View, Cursor), ApiError> {
+        self.require_module()?;
+        self.consult(|board| {
+            let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
+            let is_back =
+                board.view.module().is_some() && board.view.position() >= self.game.resumed_at;
+            (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
+        })
+        .await
     }
 
     async fn outcome_of(&self, accepted: &Accepted) -> Result<Outcome, ApiError> {
@@ -190,15 +204,7 @@ struct Wanted {
 
 pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
     let Wanted { path: text, after, limit } = request::query(&uri)?;
-    api.require_module()?;
-    let (view, cursor) = api
-        .consult(|board| {
-            let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
-            let is_back =
-                board.view.module().is_some() && board.view.position() >= api.game.resumed_at;
-            (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
-        })
-        .await?;
+    let (view, cursor) = api.final_view().await?;
     let path = crate::state_path(&text);
     let is_table = matches!(&path[..], [field] if view.state().field(field) == Some(Field::Table));
     let page = (after.is_some() || limit.is_some()).then_some((after, limit.unwrap_or(usize::MAX)));
@@ -215,10 +221,7 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
                 let rows = rows.map(|(row, json)| format!("{}:{json}", serde_json::json!(row)));
                 format!("{{{}}}", Vec::from_iter(rows).join(","))
             }
-            None => view.state().value_at(&path).ok_or_else(|| {
-                let at = view.position();
-                ApiError::not_found(format!("the state has nothing at {text:?} at position {at}; a path is like land/7/owner"))
-            })?,
+            None => view.state().value_at(&path).ok_or_else(|| nothing_at(&text, &view))?,
         };
         let (position, hash, time_ms) =
             (view.position(), hex::encode(view.hash()), view.time().as_millis());
@@ -231,6 +234,13 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
     });
     let json = task.await.expect("reading a state does not panic")?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+pub(super) fn nothing_at(path: &str, view: &View) -> ApiError {
+    let at = view.position();
+    ApiError::not_found(format!(
+        "the state has nothing at {path:?} at position {at}; a path is like land/7/owner"
+    ))
 }
 
 fn size_at_most(view: &View, path: &[String], page: Option<&(Option<String>, usize)>) -> usize {

@@ -18,17 +18,19 @@ use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 
 use super::signed::Nonces;
 use super::{ApiError, page, request};
-use crate::PeerArgs;
+use crate::Access;
 use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
 /// What the read-only token can get. A ticket would let its holder join, and a WebSocket publishes.
-const READABLE: [&str; 12] = [
+const READABLE: [&str; 15] = [
     "/",
     "/metrics",
     "/openapi.yaml",
+    "/v1/entries",
     "/v1/events",
     "/v1/history",
+    "/v1/members",
     "/v1/news",
     "/v1/players",
     "/v1/settings",
@@ -36,6 +38,7 @@ const READABLE: [&str; 12] = [
     "/v1/stages",
     "/v1/state",
     "/v1/status",
+    "/v1/voters",
 ];
 
 /// Marks a request that shows the read-only token. It must change nothing.
@@ -53,14 +56,14 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    pub fn new(token: &str, read_token: &str, args: &PeerArgs) -> anyhow::Result<Self> {
+    pub fn new(token: &str, read_token: &str, access: &Access) -> anyhow::Result<Self> {
         Ok(Self {
             token: blake3::hash(token.as_bytes()),
             read_token: blake3::hash(read_token.as_bytes()),
             prover: Prover::new(token),
             nonces: Nonces::new().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?,
-            hosts: args.allow_host.clone(),
-            origins: args.allow_origin.clone(),
+            hosts: access.hosts.clone(),
+            origins: access.origins.clone(),
         })
     }
 

@@ -102,8 +102,7 @@ impl Reader {
             return Err(GivenUp { stands, needs_repair: true }.into());
         }
         api.monitor.streams.inc();
-        let items =
-            murmuration_bridge::Reader::new(&api.node, after, clock).allowing_gaps(allow_gaps);
+        let items = crate::Reader::new(&api.node, after, clock).allowing_gaps(allow_gaps);
         let items = Arc::new(items.into());
         let mut states = api.node.states();
         let state = states.try_next().unwrap_or((Phase::Stopped, Cause::Stopped));

@@ -1,5 +1,7 @@
 //! Errors as JSON, and the code that each has.
 
+use std::fmt::Display;
+use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
@@ -35,6 +37,17 @@ pub struct Problem {
     /// With a cursor's `not_found`, what the commit that creates it must name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<u32>,
+}
+
+/// Reads the argument of this name.
+#[doc(hidden)]
+pub fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
+    text.parse().map_err(|error| bad_request(format!("`{name}`: {error}")))
+}
+
+#[doc(hidden)]
+pub fn bad_request(error: impl Display) -> Problem {
+    Problem::new(ErrorCode::BadRequest, error)
 }
 
 impl Problem {

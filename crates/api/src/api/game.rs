@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use crate::{PlayersReport, RevealedReport, ShowdownCall};
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use futures_util::FutureExt;
 use futures_util::future::{self, BoxFuture};
 use murmuration::ShowdownError;
-use murmuration_bridge::{PlayersReport, RevealedReport, ShowdownCall};
 use tokio::sync::Mutex;
 
 use super::request::{self, Upload};

@@ -18,13 +18,13 @@ use ring::digest::{SHA256, digest};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::daemon::dialable;
 use crate::messages::Results;
 use crate::messages::TicketReport;
 use crate::proof::{CHALLENGE, Connector, NONCE, OtherToken, Prover, SIGNED};
+use crate::server::dialable;
 use crate::{
-    Accepted, Addresses, Cursor, Fate, Item, Outcome, Payload, Problem, Publication, Report,
-    RollReport, Turn, data_dir,
+    Accepted, Addresses, Cursor, Fate, Item, MembersReport, Outcome, Payload, Problem, Publication,
+    Report, RollReport, Turn, VotersReport, data_dir,
 };
 
 /// A running peer answers a read, or sends a heartbeat, well within this.
@@ -88,7 +88,7 @@ impl Client {
     pub fn open(dir: &Path, api: Option<SocketAddr>) -> anyhow::Result<Self> {
         anyhow::ensure!(
             !data_dir::is_embedded(dir),
-            "the peer in {} has no API, since it is inside a game or is just starting; ask it from the game",
+            "the peer in {} has no API, since it is inside a game or is just starting; have the game serve one, as docs/embedding.md says",
             dir.display()
         );
         let (token, is_direct) = (data_dir::read_token(dir)?, api.is_none());
@@ -253,6 +253,26 @@ impl Client {
     /// The world's settings, as far as the peer has followed it.
     pub async fn settings(&self) -> Result<murmuration::Settings, ClientError> {
         self.json(self.request(Method::GET, "/v1/settings"), Bytes::new()).await
+    }
+
+    /// A page of the members, from the first whose key is at least `from`. That may be the start of a key.
+    pub async fn members(
+        &self,
+        from: &str,
+        only_voters: bool,
+    ) -> Result<MembersReport, ClientError> {
+        let path = format!("/v1/members?from={}&only_voters={only_voters}", escaped(from));
+        self.json(self.request(Method::GET, &path), Bytes::new()).await
+    }
+
+    /// Who may vote.
+    pub async fn voters(&self) -> Result<VotersReport, ClientError> {
+        self.json(self.request(Method::GET, "/v1/voters"), Bytes::new()).await
+    }
+
+    /// The answer of `GET /v1/state`, as JSON.
+    pub async fn state(&self) -> Result<Box<serde_json::value::RawValue>, ClientError> {
+        self.json(self.request(Method::GET, "/v1/state"), Bytes::new()).await
     }
 
     /// Puts an owner's command into effect, and waits until the peer's history holds it.

@@ -8,6 +8,7 @@ mod fanout;
 mod game;
 mod guard;
 mod line;
+mod members;
 mod memory;
 mod metrics;
 mod monitor;
@@ -24,6 +25,7 @@ mod socket;
 mod status;
 mod stream;
 
+use std::fs::File;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -40,11 +42,20 @@ use self::guard::Guard;
 use self::memory::Memory;
 use self::monitor::Monitor;
 use self::rules::Runner;
-pub(crate) use self::rules::Screen;
-use crate::{PeerArgs, data_dir};
+pub use self::rules::Screen;
+use crate::server::{FAREWELL, Server, dialable};
+use crate::{Access, Addresses, data_dir};
+
+/// Whose session the API shows.
+pub enum Game {
+    /// It has one of its own, and shows its news to this too.
+    Own(Option<Screen>),
+    /// It looks on at that of the program which has the peer.
+    Programs,
+}
 
 /// What the handlers share.
-pub(crate) struct Api {
+pub struct Api {
     node: Node,
     guard: Arc<Guard>,
     cursors: CursorFile,
@@ -54,28 +65,34 @@ pub(crate) struct Api {
     memory: Memory,
     fanout: Fanout,
     followers: game::Followers,
-    pub game: Runner,
-    pub monitor: Monitor,
+    game: Runner,
+    monitor: Monitor,
+    is_daemon: bool,
 }
 
 type Shared = State<Arc<Api>>;
 
 impl Api {
-    /// `node` must already run in `args.data`, since its lock is what protects the API's files.
-    pub fn open(node: Node, args: &PeerArgs, screen: Option<Screen>) -> anyhow::Result<Arc<Self>> {
-        let token = data_dir::read_or_create_token(&args.data.join(data_dir::TOKEN))?;
-        let read_token = data_dir::read_or_create_token(&args.data.join(data_dir::READ_TOKEN))?;
+    /// `node` must be running, since its lock is what protects the API's files.
+    pub fn open(node: Node, access: &Access, game: Game) -> anyhow::Result<Arc<Self>> {
+        let data = &node.options().data_dir;
+        let token = data_dir::read_or_create_token(&data.join(data_dir::TOKEN))?;
+        let read_token = data_dir::read_or_create_token(&data.join(data_dir::READ_TOKEN))?;
         anyhow::ensure!(
             token != read_token,
             "{} must differ from {}; delete it to get a new one",
             data_dir::READ_TOKEN,
             data_dir::TOKEN
         );
-        let cursors = CursorFile::open(&args.data, &node.world_name())?;
+        let cursors = CursorFile::open(data, &node.world_name())?;
         Ok(Arc::new(Self {
-            game: Runner::start(&node, screen)?,
+            is_daemon: matches!(game, Game::Own(_)),
+            game: match game {
+                Game::Own(screen) => Runner::start(&node, screen)?,
+                Game::Programs => Runner::look_on(&node)?,
+            },
             node,
-            guard: Arc::new(Guard::new(&token, &read_token, args)?),
+            guard: Arc::new(Guard::new(&token, &read_token, access)?),
             cursors,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),
@@ -87,7 +104,51 @@ impl Api {
         }))
     }
 
-    pub fn router(self: &Arc<Self>, extra: Router) -> Router {
+    /// Says in the data directory where it listens. That counts as current until the result is dropped.
+    pub fn announce(&self, server: &Server) -> anyhow::Result<File> {
+        let options = self.node.options();
+        let world = options.world.path().and_then(|it| std::path::absolute(it).ok());
+        let addresses = Addresses {
+            api: dialable(server.address()?),
+            contact: self.node.status().contact.to_string(),
+            pid: std::process::id(),
+            world: world.filter(|it| it.to_str().is_some()),
+        };
+        let current = addresses.write(&options.data_dir)?;
+        tracing::info!(api = %addresses.api, contact = %addresses.contact, "started");
+        Ok(current)
+    }
+
+    /// Serves, with `extra` behind the same token, until `stop` resolves.
+    pub async fn serve<T: Send + 'static>(
+        self: &Arc<Self>,
+        server: Server,
+        extra: Router,
+        stop: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let api = self.clone();
+        let stop = async move {
+            let stopped = stop.await;
+            // Another program may start the folder's next run at once.
+            if api.is_daemon {
+                Addresses::remove(&api.node.options().data_dir);
+            }
+            // The server no longer knows of a connection that has become a WebSocket.
+            _ = tokio::time::timeout(FAREWELL, api.sockets_closed()).await;
+            stopped
+        };
+        tokio::select! {
+            stopped = server.serve(self.router(extra), stop) => stopped,
+            never = self.monitor.run(&self.node) => match never {},
+        }
+    }
+
+    /// Waits until its own session has freed its outbox, which it does once its peer has stopped.
+    pub async fn game_closed(&self) {
+        self.game.closed().await;
+    }
+
+    fn router(self: &Arc<Self>, extra: Router) -> Router {
         const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
         Router::new()
             .route("/v1/status", get(status::status))
@@ -106,10 +167,13 @@ impl Api {
             .route("/v1/snapshots/{position}", put(snapshots::put))
             .route("/v1/moves", post(rules::play))
             .route("/v1/state", get(rules::state))
+            .route("/v1/entries", get(rules::entries))
             .route("/v1/news", get(rules::news))
             .route("/v1/commitments", post(rules::commit))
             .route("/v1/activations", post(rules::activate))
             .route("/v1/players", get(game::players))
+            .route("/v1/members", get(members::list))
+            .route("/v1/voters", get(members::voters).post(owner::name_voters))
             .route("/v1/showdowns", post(game::commit_reveal))
             .route("/v1/ticket", get(roots::ticket))
             .route("/v1/roots", post(roots::set))

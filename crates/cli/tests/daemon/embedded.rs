@@ -1,0 +1,176 @@
+//! The API of a peer that is inside a program, which here is the test.
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use murmuration::{Coded, ErrorCode, Node, Options, OwnerKey, Phase, WorldFile};
+use murmuration_api::{Access, Serving, serve};
+use murmuration_game::{Cursor, JsonSession, Opening};
+use serde_json::{Value, json};
+
+use crate::harness::{Peer, Process, World, eventually};
+use crate::rules::MARKET;
+
+fn start(world: &World, name: &str, through: Option<&Peer>) -> Node {
+    let file = WorldFile::load(&world.path("world")).unwrap();
+    let mut options = Options::new(file, world.path(name));
+    (options.found, options.listen) = (true, "127.0.0.1:0".parse().unwrap());
+    options.game = through.is_none().then(|| world.path("market.wasm").into());
+    options.follow_only = name == "follower";
+    options.join.extend(through.map(|it| it.contact.parse().unwrap()));
+    Node::start(options).unwrap()
+}
+
+/// The harness's client for it, which wants a process to end.
+fn client(node: &Node, serving: &Serving) -> Peer {
+    let process = Process(Command::new("true").stdin(Stdio::null()).spawn().unwrap());
+    let token = fs::read_to_string(node.options().data_dir.join("api-token")).unwrap();
+    let (api, contact) = (serving.address().to_string(), node.status().contact.to_string());
+    Peer { process, log: Default::default(), api, contact, token }
+}
+
+/// A program that takes its news on a thread, until this is dropped.
+struct Program(Option<mpsc::Sender<Value>>, Option<std::thread::JoinHandle<()>>);
+
+impl Program {
+    fn open(node: &Node, after: Option<Cursor>) -> Self {
+        let mut game =
+            JsonSession::open(node.clone(), Opening { after, ..Opening::default() }).unwrap();
+        let (sender, moves) = mpsc::channel::<Value>();
+        let play = move || {
+            while game.update().is_ok() {
+                match moves.recv_timeout(Duration::from_millis(10)) {
+                    Ok(it) => drop(game.play(it.to_string().into()).unwrap()),
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                    Err(_) => break,
+                }
+            }
+        };
+        Self(Some(sender), Some(std::thread::spawn(play)))
+    }
+
+    fn play(&self, action: Value) {
+        self.0.as_ref().unwrap().send(action).unwrap();
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        self.0 = None;
+        _ = self.1.take().unwrap().join();
+    }
+}
+
+#[test]
+fn it_is_guarded_like_the_daemons_and_every_command_works_on_it() {
+    let world = World::with_market("--friends");
+    let node = start(&world, "server", None);
+    let serving = serve(&node, Access::default()).unwrap();
+    let api = client(&node, &serving).live();
+    assert!(serving.address().ip().is_loopback() && !format!("{serving:?}").contains(&api.token));
+    assert_eq!(api.call("GET /v1/members", &[("authorization", "")], b"").status, 401);
+    assert_eq!(api.call("GET /metrics", &[("host", "rebound.example")], b"").status, 403);
+    assert_eq!(api.get("/metrics").status, 200);
+    assert_eq!(world.succeeds("status --data server --page").trim(), serving.page_url());
+    assert_eq!(serve(&node, Access::default()).unwrap_err().code(), ErrorCode::BadRequest);
+    api.get("/v1/state").is_error(409, "no_game", "no session");
+
+    let program = Program::open(&node, None);
+    program.play(json!(["claim", 1]));
+    eventually("the API shows it", || (api.state("path=land/1").status == 200).then_some(()));
+    assert_eq!(api.play(json!(["claim", 1]))["reason"], "taken");
+    let commitment = br#"{"name": "lot", "value": 1}"#;
+    api.call("POST /v1/commitments", &[], commitment).is_error(400, "bad_request", "itself");
+    assert!(world.succeeds("game replay --data server --state land/1").contains("owner"));
+    world.build("patch", &MARKET.replace("\"taken\"", "\"sold\""));
+    world.succeeds("game activate patch.wasm --data server");
+    assert_eq!(api.play(json!(["claim", 1]))["reason"], "sold");
+
+    let other = start(&world, "other", Some(&api));
+    let taken = serve(&other, Access::at(serving.address())).unwrap_err();
+    assert_eq!(taken.code(), ErrorCode::AddressInUse);
+    drop(serve(&other, Access::default()).unwrap());
+    drop(program);
+    api.get("/v1/state").is_error(409, "no_game", "no session");
+    node.stop().wait();
+    drop(serving);
+    world.fails("status --data server", "no peer is running");
+    assert!(serve(&node, Access::default()).is_err());
+}
+
+/// The API comes and goes, and so do the program's session and its peer. The daemon beside it is the witness.
+#[test]
+fn whatever_restarts_it_shows_the_worlds_state_and_skips_no_news_unsaid() {
+    let world = World::with_market("--friends");
+    let witness = world.start("witness", "--found").playing();
+    let restart = || start(&world, "follower", Some(&witness));
+    let (mut rng, mut node) = (fastrand::Rng::with_seed(1), restart());
+    let (mut program, mut serving) = (Some(Program::open(&node, None)), None);
+    let mut cursors = vec![witness.state("").ok()["cursor"].as_str().unwrap().to_owned()];
+    let with_cursor = |it: &Value| it["cursor"].is_string() || it["type"] == "gap";
+    let mut read = 0;
+    for plot in 0..10 {
+        match rng.u8(..4) {
+            0 => drop(serving.take()),
+            1 => {
+                drop(program.take());
+                program = Some(Program::open(&node, rng.choice(&cursors).unwrap().parse().ok()));
+            }
+            2 => {
+                node.stop().wait();
+                drop((serving.take(), program.take()));
+                node = restart();
+                program = Some(Program::open(&node, None));
+            }
+            _ => {}
+        }
+        let api =
+            client(&node, serving.get_or_insert_with(|| serve(&node, Access::default()).unwrap()));
+        assert_eq!(witness.play(json!(["claim", plot]))["ok"], true);
+        api.reaches(&witness);
+        let last = witness.state("").ok()["cursor"].clone();
+        let after = format!("after={}", rng.choice(&cursors).unwrap());
+        for (own, true_one) in
+            api.news(&after).filter(with_cursor).zip(witness.news(&after).filter(with_cursor))
+        {
+            assert!(own == true_one || own["reason"] == "lost", "{own} for {true_one}");
+            read += usize::from(own == true_one);
+            if own != true_one || own["cursor"] == last {
+                break;
+            }
+        }
+        cursors.push(last.as_str().unwrap().into());
+    }
+    assert!(read > 0);
+}
+
+#[test]
+fn it_goes_on_at_its_address_once_the_session_has_repaired_the_peer() {
+    let world = World::with_market("--friends");
+    let key = OwnerKey::load(&world.path("world.owner-key")).unwrap();
+    let daemon = world.start("daemon", "--found").playing();
+    let node = start(&world, "game", Some(&daemon));
+    let (program, serving) = (Program::open(&node, None), serve(&node, Access::default()).unwrap());
+    let api = client(&node, &serving).seated();
+    drop(daemon);
+    eventually("it recovers", || node.recover(&key, &node.call_roll().wait().ok()?).wait().ok());
+    assert_eq!(api.play(json!(["claim", 1]))["ok"], true);
+    node.stop().wait();
+    drop((serving, program));
+
+    let daemon = world.start("daemon", "");
+    eventually("it recovers", || {
+        world.run("world recover --world world --data daemon --yes", b"").ok()
+    });
+    assert_eq!(daemon.play(json!(["claim", 2]))["ok"], true);
+    let node = start(&world, "game", Some(&daemon));
+    let serving = serve(&node, Access::default()).unwrap();
+    let (api, _program) = (client(&node, &serving), Program::open(&node, None));
+    eventually("the first run ends", || (node.status().phase == Phase::Stopped).then_some(()));
+    eventually("it shows the history that stands", || {
+        api.try_call("GET /v1/state?path=land/2", &[], b"").filter(|it| it.status == 200)
+    });
+    assert_eq!(api.state("path=land/1").status, 404);
+}
