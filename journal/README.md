@@ -877,3 +877,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
+- [6400](6400-changing-the-named-voters.md) Changing the named voters: the old ones sit on until most of the new can vote
+- [6401](6401-seeing-a-world.md) Seeing a world: an API inside a game, members asked on demand, and the difference of two states

@@ -264,6 +264,19 @@ namespace Murmuration
         [DllImport(__DllName, EntryPoint = "murmuration_change_settings", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_change_settings(void* peer, byte* owner_key_file, byte* json, ulong tag);
 
+        /// <summary>
+        ///  Names the only peers that may vote, by their keys with spaces between. The outcome comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_name_voters", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_name_voters(void* peer, byte* owner_key_file, byte* voters, ulong tag);
+
+        /// <summary>
+        ///  Serves the HTTP API, the metrics and the status page until the peer stops, at an `address` or a port on loopback. NULL
+        ///  picks a free one there. Sets `*page_url`, which holds the token, and is valid until this thread asks for another string.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_serve_api", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_serve_api(void* peer, byte* address, byte** page_url);
+
 
     }
 

@@ -772,6 +772,18 @@ MurmurationCode murmuration_change_settings(MurmurationPeer *peer,
                                             const char *json,
                                             uint64_t tag);
 
+// Names the only peers that may vote, by their keys with spaces between. The outcome comes later, as an item with your `tag`.
+MurmurationCode murmuration_name_voters(MurmurationPeer *peer,
+                                        const char *owner_key_file,
+                                        const char *voters,
+                                        uint64_t tag);
+
+// Serves the HTTP API, the metrics and the status page until the peer stops, at an `address` or a port on loopback. NULL
+// picks a free one there. Sets `*page_url`, which holds the token, and is valid until this thread asks for another string.
+MurmurationCode murmuration_serve_api(MurmurationPeer *peer,
+                                      const char *address,
+                                      const char **page_url);
+
 #ifdef __cplusplus
 }  // extern "C"
 #endif  // __cplusplus

@@ -75,10 +75,11 @@ impl Onlooker {
         Self { window, _show: show }
     }
 
-    /// As [`JsonSession::activate`](crate::JsonSession::activate). The program hears of the outcome too.
-    pub fn activate(&self, owner: &OwnerKey, activation: Activation) -> Result<MoveId, GameError> {
+    /// Gives the session's [`activate`](crate::JsonSession::activate), of whose outcome the program hears too. This
+    /// waits for `show`, and the result does not, so call that under any lock that `show` takes.
+    pub fn activator(&self) -> impl FnOnce(&OwnerKey, Activation) -> Result<MoveId, GameError> {
         let session = lock(&self.window.0).session.upgrade();
-        session.ok_or(GameError::InUse)?.activate(owner, activation)
+        move |owner, activation| session.ok_or(GameError::InUse)?.activate(owner, activation)
     }
 }
 

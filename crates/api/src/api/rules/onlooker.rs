@@ -40,9 +40,10 @@ impl Runner {
                         _ = reply.send(Err(GameError::BadRequest(why.into())));
                     }
                     Order::Activate(order, reply) => {
+                        let activate = onlooker.activator();
                         let mut waiting =
                             activations.lock().unwrap_or_else(PoisonError::into_inner);
-                        match onlooker.activate(&order.0, order.1) {
+                        match activate(&order.0, order.1) {
                             Ok(id) => _ = waiting.insert(id, reply),
                             Err(why) => _ = reply.send(Err(why)),
                         }
