@@ -51,9 +51,9 @@ def drawn(name):
 
 def play(stack, rng):
     def start(log, *words):
-        out = stack.enter_context(open(f"{log}.log", "a"))
         home = {**os.environ, "HOME": os.getcwd()}
-        child = stack.enter_context(subprocess.Popen(words, stdout=out, stderr=out, env=home))
+        with open(f"{log}.log", "a") as out:
+            child = stack.enter_context(subprocess.Popen(words, stdout=out, stderr=out, env=home))
         stack.callback(child.kill)
         return child
 

@@ -29,7 +29,7 @@ export interface WorldSettings {
   rules?: string;
   /** Put joins and leaves in the stream, each at a position of its own. */
   presence?: boolean;
-  /** The length of a round: 100, the default, suits the internet, and 10 a LAN. */
+  /** The longest that a round lasts, 100 by default. A small world ends its rounds sooner by itself. */
   roundMs?: number;
   /** The only peers that may vote: public keys, or `"host"`. No other's vote is waited for, and they alone decide its rounds. */
   voters?: string[];

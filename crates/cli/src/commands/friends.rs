@@ -36,7 +36,7 @@ pub struct Host {
 
     #[command(
         flatten,
-        next_help_heading = "The world's settings, which cannot change after the first run"
+        next_help_heading = "The world's settings, for the first run; later, `world set` changes most"
     )]
     settings: world::Settings,
 }

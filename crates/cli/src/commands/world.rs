@@ -62,7 +62,7 @@ pub struct New {
 /// A new world's settings, as `world new` and `host` take them.
 #[derive(clap::Args)]
 pub struct Settings {
-    /// The length of a round: 100 suits the internet, 10 a LAN [default: 100]
+    /// The longest that a round lasts; a small world ends its rounds sooner by itself [default: 100]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(5..=10_000))]
     round_ms: Option<u32>,
 
