@@ -879,3 +879,7 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
 - [6400](6400-changing-the-named-voters.md) Changing the named voters: the old ones sit on until most of the new can vote
 - [6401](6401-seeing-a-world.md) Seeing a world: an API inside a game, members asked on demand, and the difference of two states
+- [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
+- [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits
+- [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
+- [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
