@@ -3,6 +3,7 @@
 mod amend;
 mod diff;
 pub mod doctor;
+mod finding;
 pub mod friends;
 pub mod game;
 pub mod id;

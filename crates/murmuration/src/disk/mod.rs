@@ -1,8 +1,10 @@
 //! The data directory, apart from the [log](crate::log).
 
 pub(crate) mod claim;
+mod claiming;
 pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
+pub(crate) mod doubts;
 pub(crate) mod folder_lock;
 pub(crate) mod handovers;
 pub(crate) mod module_store;
