@@ -41,4 +41,4 @@ The list cannot be emptied again. That would let any holder of a ticket outvote 
 
 ## Stored data
 
-The count of namings follows the tempo in the ledger's bytes, and only once there is one. So no world's chain changes until its owner names voters. A world of version 2 refuses a naming, and takes it once it has moved on.
+The last naming, with its signature, follows the tempo in the ledger's bytes, and only once there is one. So no world's chain changes until its owner names voters. A world of version 2 refuses a naming, and takes it once it has moved on.

@@ -151,6 +151,7 @@ impl Ledger {
             && self.tempo.early <= self.head.0
             && self.tempo.last_early <= self.head
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
+            && self.has_sound_naming()
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()
             && self.is_checkpoint();

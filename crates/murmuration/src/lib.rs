@@ -83,7 +83,7 @@ pub use murmuration_core::{
     Topic, Validity, Void, World,
 };
 pub use murmuration_core::{
-    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Page, Standing, Voters,
+    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Naming, Page, Standing, Voters,
 };
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 

@@ -108,7 +108,7 @@ pub struct VotersReport {
 }
 
 impl From<Voters> for VotersReport {
-    fn from(Voters { named, revision, is_handing_over, history, time }: Voters) -> Self {
+    fn from(Voters { named, revision, is_handing_over, history, time, .. }: Voters) -> Self {
         let named = named.iter().map(PeerId::to_string).collect();
         Self { named, revision, handing_over: is_handing_over, history: history.0, period: time }
     }
@@ -124,6 +124,7 @@ impl TryFrom<VotersReport> for Voters {
             is_handing_over: it.handing_over,
             history: HistoryId(it.history),
             time: it.period,
+            naming: None,
         })
     }
 }

@@ -9,7 +9,7 @@
 //! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
 //! | The clients' spent keys, and the receipts' checksums | With the part before, from version 2 on. These count as some of that |
 //! | The tempo, and the members' wishes | Once there is any, which is from version 3 on. [`TEMPO_MARK`] then stands for [`CLIENTS_MARK`] |
-//! | The count of namings, and the handover | With the part before, once the owner has named other voters. [`NAMING_MARK`] then stands for [`TEMPO_MARK`] |
+//! | The last naming, and the handover | With the part before, once the owner has named other voters. [`NAMING_MARK`] then stands for [`TEMPO_MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.

@@ -13,9 +13,10 @@ use crate::params::FULL_MESH;
 use crate::types::{LedgerVersion, MAX_NAMED_VOTERS, Naming, PeerId, Voters};
 
 /// What the owner's namings have left, besides the list.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Namings {
-    count: u32,
+    /// A game can show its signature to others that have only the world's events.
+    last: Option<Arc<Naming>>,
     is_handing_over: bool,
 }
 
@@ -42,16 +43,17 @@ impl Ledger {
 
     /// How many times the owner has named other voters.
     pub fn namings(&self) -> u32 {
-        self.namings.count
+        self.namings.last.as_ref().map_or(0, |it| it.revision)
     }
 
     pub fn voters(&self) -> Voters {
         Voters {
             named: self.voters.to_vec(),
-            revision: self.namings.count,
+            revision: self.namings(),
             is_handing_over: self.is_handing_over(),
             history: self.history(),
             time: self.time,
+            naming: self.namings.last.as_deref().cloned(),
         }
     }
 
@@ -66,7 +68,7 @@ impl Ledger {
             || !naming.voters.is_sorted_by(|a, b| a < b)
         {
             Err("name from 1 to 28 voters")
-        } else if Some(naming.revision) != self.namings.count.checked_add(1) {
+        } else if Some(naming.revision) != self.namings().checked_add(1) {
             Err("the voters have changed since this was signed; make the change again")
         } else if naming.history != self.history() || naming.expires < self.time {
             Err("this was signed too long ago, or before a recovery; make the change again")
@@ -97,7 +99,7 @@ impl Ledger {
     pub(super) fn name_voters(&mut self, naming: &Naming) {
         if self.check_naming(naming).is_ok() && naming.is_authentic(&self.world, self.gate.owner) {
             self.voters = Arc::new(naming.voters.clone());
-            self.namings = Namings { count: naming.revision, is_handing_over: false };
+            self.namings = Namings { last: Some(Arc::new(naming.clone())), is_handing_over: false };
             self.namings.is_handing_over = self.has_unnamed_voters();
         }
     }
@@ -114,6 +116,14 @@ impl Ledger {
                 .dismiss_all(self.head, |_, it| it.is_voter() && !named.contains(&it.contact.id));
         }
         self.namings.is_handing_over = self.has_unnamed_voters();
+    }
+
+    /// Whether a decoded ledger's voters are those that the owner has named.
+    pub(super) fn has_sound_naming(&self) -> bool {
+        let is_sound = |it: &Arc<Naming>| {
+            it.voters == *self.voters && it.is_authentic(&self.world, self.gate.owner)
+        };
+        self.namings.last.iter().all(is_sound)
     }
 
     fn has_unnamed_voters(&self) -> bool {

@@ -28,6 +28,8 @@ pub struct Voters {
     pub history: HistoryId,
     /// The world's time, in periods.
     pub time: u64,
+    /// The owner's signed word for `named`, unless those are the founding's.
+    pub naming: Option<Naming>,
 }
 
 /// The owner's word that only these peers may vote. It counts once, in one history, and only for about a minute.
