@@ -31,6 +31,7 @@
 
 mod clients;
 mod code;
+mod companions;
 mod date;
 mod disk;
 mod driver;
@@ -43,6 +44,7 @@ pub mod lab;
 mod log;
 #[doc(hidden)]
 pub mod logging;
+mod members;
 mod migrate;
 mod module_source;
 mod modules;
@@ -71,6 +73,7 @@ pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
 };
 pub use murmuration_core::topics::Sections;
+pub use murmuration_core::wire::{GameProfile, GameState, Profile};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -78,6 +81,9 @@ pub use murmuration_core::{
     MAX_TOPIC_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Post, Refused,
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
+};
+pub use murmuration_core::{
+    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Naming, Page, Standing, Voters,
 };
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
@@ -87,12 +93,15 @@ pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::module_store::{has_modules, stored_module};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::snapshot_store::stored_snapshot;
 pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
 pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use members::Members;
 pub use migrate::{Migrated, migrate};
 pub use module_source::{MAX_MODULE_BYTES, ModuleSource};
 pub use net::reach::Reach;
