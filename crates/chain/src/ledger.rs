@@ -18,6 +18,7 @@ mod sequel;
 mod tests;
 mod time;
 mod topics;
+mod voters;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::authentic::{Authentic, clients_events_in};
 pub use self::foresight::Foreseen;
 pub use self::sequel::Ending;
+use self::voters::Namings;
 use crate::block::{Block, chained, counting};
 use crate::carried::carried_in;
 use crate::change::{Change, Line, Recovery, Slot, Work};
@@ -45,7 +47,7 @@ use crate::roster::{FalseKey, Member, Roster};
 use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
-use crate::sum::Anchor;
+use crate::sum::{Anchor, Statement};
 use crate::tempo::{Tempo, Wishes};
 use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
@@ -86,8 +88,10 @@ pub struct Ledger {
     nonce: [u8; 16],
     pub limits: Limits,
     numbering: Numbering,
-    /// [`World::voters`](crate::types::World::voters).
+    /// [`World::voters`](crate::types::World::voters), or the last that the owner has named since.
     voters: Arc<Vec<PeerId>>,
+    /// From version 3.
+    namings: Namings,
     /// The last round applied.
     pub head: Round,
     pub position: Position,
@@ -147,6 +151,7 @@ impl Ledger {
             && self.tempo.early <= self.head.0
             && self.tempo.last_early <= self.head
             && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
+            && self.has_sound_naming()
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.trusteeship.is_sound()
             && self.is_checkpoint();
@@ -164,7 +169,8 @@ impl Ledger {
 
     fn index_versions(&mut self) {
         for (term, ahead) in self.terms.iter_mut().zip([1, 1 + WINDOW]) {
-            term.version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+            let version = self.versions.of(Round(self.head.0.saturating_add(ahead)));
+            *term = Term::new(term.anchor, term.council.clone(), version);
         }
     }
 
@@ -250,6 +256,20 @@ impl Ledger {
 
     /// The term of a round in `head + 1 ..= head + WINDOW`.
     pub fn term(&self, round: Round) -> &Term {
+        self.whole_term(round).at(round)
+    }
+
+    /// The term of a vote whose first round is open. Its hubs are those that drafted the last.
+    pub fn term_of(&self, vote: &Statement) -> &Term {
+        self.whole_term(vote.round).at(vote.last_round())
+    }
+
+    /// The [shifts](Council::shifts) of an open round's council, whichever's turn it is.
+    pub fn shifts_in(&self, round: Round) -> impl Iterator<Item = &Council> {
+        self.whole_term(round).council.shifts()
+    }
+
+    fn whole_term(&self, round: Round) -> &Term {
         assert!(self.head < round && round <= self.head + WINDOW, "only open rounds have terms");
         &self.terms[usize::from((round.0 - 1) / WINDOW > self.head.0 / WINDOW)]
     }
@@ -307,14 +327,14 @@ impl Ledger {
         self.terms.iter().map(|term| &term.council).chain(&self.succession.successors)
     }
 
+    /// Each of those once for each of its [shifts](Council::shifts).
+    pub fn shifts(&self) -> impl Iterator<Item = &Council> + Clone {
+        self.councils().flat_map(|it| it.shifts())
+    }
+
     /// The end of a term, after which only the council that sits has sealed rounds.
     pub fn settled(&self) -> Round {
         self.council_since.min(Round(self.head.0 / WINDOW * WINDOW))
-    }
-
-    /// Whether the owner has named the only peers that may vote.
-    pub fn has_named_voters(&self) -> bool {
-        !self.voters.is_empty()
     }
 
     /// How many members there will be once every sealed change has taken effect.
@@ -486,6 +506,8 @@ impl Ledger {
         let (council, when) = (&self.terms[0].council, (self.head, self.heard));
         let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
+        self.hand_over();
+        let roster = &self.roster;
         self.succession.count(roster, self.tempo.end_term(self.head), evicted);
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         let is_new = !council.checks_like(&self.terms[1].council);
@@ -497,7 +519,7 @@ impl Ledger {
         small_councils.on_council((self.head, &self.chain), (&council, is_new), &self.roster);
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
-        self.terms[1] = Term { anchor, council, version: self.version() };
+        self.terms[1] = Term::new(anchor, council, self.version());
         self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
         self.versions.end_term(
@@ -610,6 +632,7 @@ impl Ledger {
         }
         match change {
             Change::Amend(amendment) => self.amend(amendment),
+            Change::Name(naming) => self.name_voters(naming),
             Change::Revoke(ban) if self.spend_if_void(ban) => return Ok(()),
             _ => {}
         }

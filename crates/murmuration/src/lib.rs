@@ -31,6 +31,8 @@
 
 mod clients;
 mod code;
+mod companions;
+mod date;
 mod disk;
 mod driver;
 mod error;
@@ -42,7 +44,9 @@ pub mod lab;
 mod log;
 #[doc(hidden)]
 pub mod logging;
+mod members;
 mod migrate;
+mod module_source;
 mod modules;
 mod net;
 mod next_run;
@@ -69,6 +73,7 @@ pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
 };
 pub use murmuration_core::topics::Sections;
+pub use murmuration_core::wire::{GameProfile, GameState, Profile};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -76,6 +81,9 @@ pub use murmuration_core::{
     MAX_TOPIC_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Post, Refused,
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
+};
+pub use murmuration_core::{
+    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Naming, Page, Standing, Voters,
 };
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
@@ -85,13 +93,17 @@ pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::module_store::{has_modules, stored_module};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::snapshot_store::stored_snapshot;
 pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
+pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use members::Members;
 pub use migrate::{Migrated, migrate};
-pub use modules::{MAX_MODULE_BYTES, ModuleError, ModuleSource};
+pub use module_source::{MAX_MODULE_BYTES, ModuleSource};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
@@ -108,8 +120,9 @@ pub use stream::presence::Players;
 pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
+pub use world::contact::NamedContact;
+pub use world::new_roots::NewRoots;
 pub use world::owner::describe_recovery;
-pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
 pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};

@@ -1,12 +1,15 @@
 //! The commands that finish and exit, and what they share.
 
 mod amend;
+mod diff;
 pub mod doctor;
+mod finding;
 pub mod friends;
 pub mod game;
 pub mod id;
 pub mod log;
 pub mod lookup;
+pub mod members;
 pub mod migrate;
 mod owner;
 pub mod plan;

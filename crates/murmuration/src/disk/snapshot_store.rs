@@ -21,8 +21,7 @@ use bytes::Bytes;
 use murmuration_core::delta::Part;
 use murmuration_core::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Position, Snapshot};
 
-use crate::disk::data_dir::create_private_dir;
-use crate::disk::secret_file::{ASIDE, if_present, set_aside, sync_dir};
+use crate::disk::secret_file::{ASIDE, create_private_dir, if_present, set_aside, sync_dir};
 use crate::{FileError, lock};
 
 /// The last byte is the format's version.
@@ -371,6 +370,14 @@ fn condemn(path: &Path) -> io::Result<()> {
 fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+/// The game's bytes in a file of `snapshots/`, unless it is no such file or is damaged. The peer may be running.
+pub fn stored_snapshot(path: &Path) -> Option<Bytes> {
+    let entry = read_header(path).ok()?;
+    let Offer { position, bytes, .. } = entry.manifest.offer();
+    let snapshot = Snapshot { position, bytes: entry.read(0..bytes as usize).ok()? };
+    (Manifest::of(&snapshot)?.offer() == entry.manifest.offer()).then_some(snapshot.bytes)
 }
 
 fn read_header(path: &Path) -> io::Result<Entry> {
