@@ -165,6 +165,11 @@ impl Council {
         std::iter::once(self).chain(self.second_shift.as_deref())
     }
 
+    /// Whether it has more than one.
+    pub fn has_shifts(&self) -> bool {
+        !self.off_duty.is_empty()
+    }
+
     /// Which of those it is.
     pub fn shift(&self) -> usize {
         self.shift

@@ -261,7 +261,7 @@ impl Voting {
             open.timeline.mark(Stage::Cutoff, net.now);
             let waits = Waits::of(net, hubs, council);
             if let Some(waits) = waits {
-                let due = cutoff + open.admissions.due(hubs, council, waits);
+                let due = cutoff + open.admissions.due(hubs, (open.round, council), waits);
                 let echo = due.min(cutoff + waits.echo);
                 if net.now >= echo.min(cutoff + waits.near) {
                     open.admissions.make_up(net, (ledger, hubs), open.round);
