@@ -32,6 +32,7 @@ Wishes of timers are gathered at the end of each period. The statement names the
 
 - **First come, first seated** fails, since a cheater can get ahead within a round and never leaves. So a lot ranks the members, and about 24 apply.
 - **The stream does not say who is a client,** and clients' keys are free with a public link. A flag on events would not be proved to readers of one topic. So gateways refuse one reserved prefix.
+- **Named voters** are the only dealers. The stream does not show a change of that list either, so a new voter publishes the owner's signed one. A cheater can publish a list that the owner signed and the world never sealed, and it then holds until the next.
 - **The last draw's value as the lot** lets one dealer open chests until it sees a lot that it likes. So the lot has a draw of its own.
 - **A lot that only the five dealers sign** makes a panel of five cheaters last for ever, since they choose their keys to fix the next lot. So all 12 on the list sign it. The price is that k cheaters on the list choose among 2ᵏ lots.
 - **The first build held an election whenever a dealer was silent.** It passed its tests. But one seated cheater could then have lots drawn every few seconds until one suited it. Now the next on the list takes the seat, which is also quicker.

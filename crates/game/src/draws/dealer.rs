@@ -1,10 +1,11 @@
 //! A member's part in draws. All that it publishes follows from the final state, so it stores nothing.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{PeerId, Position, Post, World};
+use murmuration_chain::types::{Naming, PeerId, Position, Post, World};
 
 use super::panel::Panel;
 use super::{Answer, Message, Secret};
@@ -40,10 +41,8 @@ enum Duty {
     Sign(u64, [u8; 32]),
     Apply(u64),
     Check,
+    ShowVoters,
 }
-
-/// The members' keys, which it asks for only if it needs them.
-struct Roster<'a>(&'a dyn Link, Option<BTreeSet<PeerId>>);
 
 impl Dealer {
     pub fn new(id: PeerId, seed: [u8; 32]) -> Self {
@@ -63,7 +62,8 @@ impl Dealer {
         game: &Game,
         time: Duration,
     ) -> Vec<Post> {
-        let (now_ms, mut posts, mut roster) = (millis(time), Vec::new(), Roster(link, None));
+        let (now_ms, mut posts) = (millis(time), Vec::new());
+        let (roster, naming) = (LazyCell::new(|| link.roster()), LazyCell::new(|| link.naming()));
         self.seen.resize_with(game.replicas.len(), Seen::default);
         for (replica, seen) in game.replicas.iter().zip(&mut self.seen) {
             let at = (replica.head.position, replica.head.time_ms, now_ms / LOOK_MS);
@@ -77,11 +77,16 @@ impl Dealer {
             {
                 duties.insert(Duty::Apply(panel.since_ms));
             }
+            let is_next_look = last.is_none_or(|it| it.2 != at.2);
+            let is_news = |it: &Naming| it.voters.contains(&self.id) && panel.is_news(it);
+            if (is_next_look || panel.is_electing()) && naming.as_ref().is_some_and(is_news) {
+                duties.insert(Duty::ShowVoters);
+            }
             // In a quiet game nothing else would show that a dealer has gone, and a second would then hold up a draw.
             if panel.is_dealer(self.id)
-                && last.is_none_or(|it| it.2 != at.2)
+                && is_next_look
                 && replica.record.draws().next().is_none()
-                && roster.lacks_any(&panel)
+                && panel.dealers().iter().any(|it| !roster.contains(&it.id))
             {
                 duties.insert(Duty::Check);
             }
@@ -94,6 +99,7 @@ impl Dealer {
                         Message::Application(self.secret.key(), self.secret.prove(&self.id.0))
                     }
                     Duty::Check => Message::Check,
+                    Duty::ShowVoters => Message::Voters(naming.clone().expect("it was just seen")),
                 };
                 posts.push(Post { topic: replica.topic.clone(), payload: message.encode() });
             }
@@ -112,15 +118,8 @@ fn shares_owed(replica: &Replica, id: PeerId) -> BTreeSet<Duty> {
 
 /// Whether the lot ranks this member well enough to be worth an event.
 fn is_likely(panel: &Panel, id: PeerId, members: usize, world: &World, now_ms: u64) -> bool {
-    let rivals = if world.voters.is_empty() { members } else { world.voters.len() };
+    let rivals = if panel.named(world).is_empty() { members } else { panel.named(world).len() };
     let widenings = (now_ms.saturating_sub(panel.since_ms) / WIDEN_MS).min(32);
     let wanted = APPLICANTS << if panel.is_electing() { widenings } else { 0 };
     (u128::from(panel.rank(id)) * rivals as u128) >> u64::BITS < u128::from(wanted)
-}
-
-impl Roster<'_> {
-    fn lacks_any(&mut self, panel: &Panel) -> bool {
-        let roster = self.1.get_or_insert_with(|| self.0.roster());
-        panel.dealers().iter().any(|it| !roster.contains(&it.id))
-    }
 }

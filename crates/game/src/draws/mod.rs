@@ -16,7 +16,9 @@ mod shares;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Event, HistoryId, MEMBERS_PREFIX, PeerId, Timestamp, World};
+use murmuration_chain::types::{
+    Event, HistoryId, MEMBERS_PREFIX, Naming, PeerId, Timestamp, World,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dealer::Dealer;
@@ -44,6 +46,8 @@ pub(crate) enum Message {
     Application(Key, Share),
     /// A dealer asks for a draw, to show that another has gone.
     Check,
+    /// The stream does not say that the owner has named other voters, so one of those shows it.
+    Voters(Naming),
 }
 
 /// What makes a draw's statement one that nobody has signed before, even after a recovery or a rescue.
@@ -298,6 +302,7 @@ impl Replica {
             Some(Message::Application(key, proof)) => {
                 self.take_application(world, Seat { id, key }, proof)
             }
+            Some(Message::Voters(naming)) => self.take_naming(world, naming),
             Some(Message::Check)
                 if self.record.panel().is_some_and(|it| it.is_dealer(id))
                     && self.record.draws().next().is_none() =>

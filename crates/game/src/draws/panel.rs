@@ -2,7 +2,7 @@
 //! A silent dealer's seat goes to the next on that list, so a cheater cannot bring about an election by keeping silent.
 
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{PeerId, World};
+use murmuration_chain::types::{Naming, PeerId, World};
 use serde::{Deserialize, Serialize};
 
 use super::shares::{Key, Share};
@@ -41,6 +41,8 @@ pub(crate) struct Panel {
     election: Election,
     /// Each with the time at which it may deal again.
     barred: Vec<(PeerId, u64)>,
+    /// The owner's latest word on who votes, if the game has been shown any.
+    naming: Option<Naming>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,10 +105,24 @@ impl Panel {
     fn bar(&mut self, id: PeerId, now_ms: u64) {
         self.barred.retain(|it| it.0 != id && now_ms < it.1);
         self.barred.push((id, now_ms.saturating_add(BAR_MS)));
-        self.list.retain(|it| it.id != id);
+        self.retain(|it| it != id);
+    }
+
+    fn retain(&mut self, stays: impl Fn(PeerId) -> bool) {
+        self.list.retain(|it| stays(it.id));
         if let Election::Open { applicants, .. } = &mut self.election {
-            applicants.retain(|it| it.id != id);
+            applicants.retain(|it| stays(it.id));
         }
+    }
+
+    /// The only members that may deal. If there are none, any may.
+    pub fn named<'a>(&'a self, world: &'a World) -> &'a [PeerId] {
+        self.naming.as_ref().map_or(&world.voters, |it| &it.voters)
+    }
+
+    /// One that the owner has signed again, since it was not sealed, expires later.
+    pub fn is_news(&self, naming: &Naming) -> bool {
+        self.naming.iter().all(|it| (it.revision, it.expires) < (naming.revision, naming.expires))
     }
 
     /// The place that an application would take now.
@@ -117,7 +133,7 @@ impl Panel {
             Election::Over if !self.was_full => (&self.list, false),
             _ => return None,
         };
-        let is_eligible = (world.voters.is_empty() || world.voters.contains(&id))
+        let is_eligible = (self.named(world).is_empty() || self.named(world).contains(&id))
             && !self.is_barred(id, now_ms)
             && list.iter().all(|it| it.id != id);
         let is_worse = |it: &Seat| is_ranked && self.rank(it.id) > self.rank(id);
@@ -168,6 +184,17 @@ impl Replica {
             panel.was_full |= panel.list.len() == LISTED;
         }
         self.record.put_panel(&panel);
+    }
+
+    /// The owner has named other voters, who can then take free places at once.
+    pub(super) fn take_naming(&mut self, world: &World, naming: Naming) {
+        let is_true =
+            |it: &Panel| it.is_news(&naming) && naming.is_authentic(&world.id(), world.owner);
+        if let Some(mut panel) = self.record.panel().filter(is_true) {
+            panel.retain(|id| naming.voters.contains(&id));
+            (panel.was_full, panel.naming) = (false, Some(naming));
+            self.record.put_panel(&panel);
+        }
     }
 
     /// Seats the applicants, if their time is over.

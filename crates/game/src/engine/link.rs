@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{EventId, Offer, PeerId, Position, Post, Topic};
+use murmuration_chain::types::{EventId, Naming, Offer, PeerId, Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
@@ -107,6 +107,11 @@ pub(crate) trait Link {
     /// Their keys.
     fn roster(&self) -> BTreeSet<PeerId> {
         BTreeSet::new()
+    }
+
+    /// The owner's last word on who votes, if that has changed since the founding.
+    fn naming(&self) -> Option<Naming> {
+        None
     }
 
     /// Whether it knows that a recovery has given up this place.

@@ -476,6 +476,10 @@ impl Link for Member {
         self.node.players().ids
     }
 
+    fn naming(&self) -> Option<murmuration::Naming> {
+        self.node.voters().naming
+    }
+
     fn is_given_up(&self, place: Bookmark) -> bool {
         matches!(self.node.check(place), Err(Stopped::GivenUp(_)))
     }

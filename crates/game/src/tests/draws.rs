@@ -200,6 +200,38 @@ fn only_named_voters_deal_and_only_with_a_key_of_their_own() {
 }
 
 #[test]
+fn the_dealers_are_the_voters_that_the_owner_has_last_named() {
+    for has_drawn in [false, true] {
+        let mut town = Town::new(&CHESTS[0]);
+        town.world.voters = vec![PeerId([1; 32])];
+        (1..=4).for_each(|it| _ = town.join(it));
+        if has_drawn {
+            open_without(&mut town, 0, 0, &[]);
+        }
+        let world = town.world.clone();
+        let sign = |by: &Identity, revision, keys: &[u8]| {
+            let (named, history, naming) = Default::default();
+            let present =
+                Voters { named, revision, is_handing_over: false, history, time: 0, naming };
+            Naming::sign(
+                &world,
+                by,
+                &present,
+                &Vec::from_iter(keys.iter().map(|it| PeerId([*it; 32]))),
+            )
+        };
+        town.naming = Some(sign(&OWNER, 1, &[2, 3]));
+        (0..15).for_each(|_| town.round());
+        assert_eq!(open_without(&mut town, 1, 1, &[0]).1, json!([]));
+        for other in [sign(&OWNER, 0, &[4]), sign(&Identity::from_secret([4; 32]), 2, &[4])] {
+            town.push(PeerId([4; 32]), Message::Voters(other).encode().into());
+        }
+        (0..15).for_each(|_| town.round());
+        assert_eq!(BTreeSet::from_iter(dealers(&town, 1)), [1, 2].into());
+    }
+}
+
+#[test]
 fn few_members_of_a_large_world_apply_and_more_if_those_run_no_game() {
     for (members, rounds) in [(100, 20), (100_000, 600)] {
         let mut town = Town::new(&CHESTS[0]);

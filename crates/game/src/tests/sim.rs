@@ -18,6 +18,7 @@ pub(super) struct Town {
     pub history: HistoryId,
     /// Members that run no game.
     pub bystanders: usize,
+    pub naming: Option<Naming>,
     pub sealed: Vec<(Bookmark, Bytes)>,
     pub modules: BTreeMap<ModuleId, Bytes>,
     /// What has been published, for the next round.
@@ -173,6 +174,10 @@ impl Link for Wire<'_> {
         1 + self.town.peers.len() + self.town.bystanders
     }
 
+    fn naming(&self) -> Option<Naming> {
+        self.town.naming.clone()
+    }
+
     fn roster(&self) -> BTreeSet<PeerId> {
         self.town.peers.iter().map(|it| it.screen.desk.player.id).chain([self.id]).collect()
     }
@@ -215,6 +220,7 @@ impl Town {
             time,
             history,
             bystanders: 0,
+            naming: None,
             sealed,
             modules: [(ModuleId::of(module), module.clone())].into(),
             wire,
