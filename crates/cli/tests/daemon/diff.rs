@@ -35,6 +35,7 @@ fn it_compares_running_peers_their_snapshots_and_the_two_states_of_a_desync() {
         world.fails(words, "differ in 1 place");
     }
 
+    eventually("a move counts", || (a.play(json!(["count"]))["ok"] == true).then_some(()));
     fs::write(world.path("now.json"), a.state("").body).unwrap();
     world.fails("game diff a/desync/500.own now.json", "\nturns\n");
     fs::write(world.path("cut"), &own[..own.len() / 2]).unwrap();

@@ -12,7 +12,7 @@ fn id(peer: &Peer) -> &str {
 }
 
 fn member(at: &Peer, whom: &Peer) -> Value {
-    at.get(&format!("/v1/members?from={}&limit=1", &id(whom)[..9])).ok()["members"][0].take()
+    at.get(&format!("/v1/members?from={}&limit=1", &id(whom)[..9])).ok()["members"][0].clone()
 }
 
 /// A market in which only the first of these votes.
