@@ -4,7 +4,7 @@
 
 **The cause.** A look-up queued behind calls only from the library on. On another connection it overtook a body that was still being read. A refused retry could do the same.
 
-**The fix.** Before the API denies a key it [closes](../crates/cli/src/arrivals.rs) it. It takes what waits in the listener's backlog, asks the kernel which connections have unread bytes, and looks the key up again.
+**The fix.** Before the API denies a key it [closes](../crates/api/src/arrivals.rs) it. It takes what waits in the listener's backlog, asks the kernel which connections have unread bytes, and looks the key up again.
 A call with that key which had begun to arrive by then gets 504 and is not published.
 
 | Option | |

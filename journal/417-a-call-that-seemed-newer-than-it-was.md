@@ -2,7 +2,7 @@
 
 **How it showed.** At a real daemon a call began to arrive, a look-up of its key said `never`, and the rest of the call got a receipt. It took a request that was pipelined behind a body in chunks, or a WebSocket's message with a ping between its fragments.
 
-**The cause.** A call is [dated by its first byte](../crates/cli/src/arrivals.rs). A chunked body was taken to account for all that had been read. A ping was taken for a call, and used up the date of the message around it.
+**The cause.** A call is [dated by its first byte](../crates/api/src/arrivals.rs). A chunked body was taken to account for all that had been read. A ping was taken for a call, and used up the date of the message around it.
 
 **The fix.** A chunked body accounts for all bytes only if they end with an empty line, as it does. A control frame leaves the date alone while other bytes wait.
 
