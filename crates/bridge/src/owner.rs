@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use murmuration::{Certificate, MAX_CERTIFICATE_LIFE, Node, OwnerKey, SettingsChange, WorldFile};
+use murmuration_api::{bad_request, parse};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::Problem;
-use crate::request::{bad_request, parse};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 

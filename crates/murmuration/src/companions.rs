@@ -1,17 +1,12 @@
 //! Where the layers above a peer find each other, such as a game's session and the API that shows it.
 
 use std::any::Any;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use tokio::sync::oneshot;
 
+use crate::node::Companions;
 use crate::{Node, Pending, lock};
-
-#[derive(Default)]
-pub(crate) struct Companions {
-    values: Mutex<Vec<Arc<dyn Any + Send + Sync>>>,
-    awaiting_next_run: Mutex<Vec<oneshot::Sender<Option<Node>>>>,
-}
 
 impl Node {
     /// This peer's one value of a type, which is made on first use and outlasts a repair. It must not hold the node.

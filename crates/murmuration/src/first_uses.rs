@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::{Node, Position, lock};
+use crate::Position;
 
 /// The oldest go first. They take up to about 25 MB if every key has the greatest length.
 const MAX_KEYS: usize = 65_536;
@@ -41,16 +41,6 @@ impl FirstUses {
     }
 }
 
-impl Node {
-    /// Says that the next call with this key is a retry, and that its first call came `after` this position, as for
-    /// [`Node::look_up`]. If the peer has forgotten that far back, the call ends as unknown and makes no event.
-    ///
-    /// A peer does this by itself for a call that has ended as unknown, until it is restarted.
-    pub fn recall_key(&self, idempotency_key: &[u8], after: Position) {
-        lock(&self.state.first_uses).set(idempotency_key, after);
-    }
-}
-
 #[cfg(test)]
 #[test]
 fn only_the_keys_that_were_noted_longest_ago_are_dropped() {
@@ -71,13 +61,13 @@ fn a_call_that_ends_as_unknown_leaves_its_first_position_for_the_retry() {
     (options.listen, options.found) = ("127.0.0.1:0".parse().unwrap(), true);
     (options.search_lan, options.no_port_mapping) = (false, true);
     options.publish_timeout = std::time::Duration::ZERO;
-    let node = Node::start(options).unwrap();
+    let node = crate::Node::start(options).unwrap();
     node.live().wait().unwrap();
     let mut stream = node.subscribe(Position(0));
     for (key, first) in [(b"one", Position(0)), (b"two", Position(1))] {
         let answer = node.publish_with_new_key("pay", key).wait();
         assert!(matches!(answer, Err(crate::PublishError::Unknown)), "{answer:?}");
-        assert_eq!(lock(&node.state.first_uses).get(key), Some(first));
+        assert_eq!(crate::lock(&node.state.first_uses).get(key), Some(first));
         while stream.position() == first {
             stream.next_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap();
         }

@@ -8,8 +8,8 @@ use crate::disk::data_dir::{DataDir, VOTE_KEY, plant_secret};
 use crate::disk::disk_thread::{DiskHandle, Done};
 use crate::disk::secret_file::{create_private_dir, write_key};
 use crate::disk::stamp::{Stamp, Stamps, Usage};
-use crate::driver::Order;
 use crate::net::Socket;
+use crate::order::Order;
 use crate::seam::Transport;
 use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
 

@@ -29,6 +29,7 @@
 
 #![forbid(unsafe_code)]
 
+mod calls;
 mod clients;
 mod code;
 mod companions;
@@ -52,13 +53,16 @@ mod net;
 mod next_run;
 mod node;
 mod options;
+mod order;
 mod pending;
 mod publishing;
 mod rest;
 mod runtime;
 pub mod seam;
 mod showdown;
+mod snapshot_turns;
 mod snapshots;
+mod start;
 mod states;
 mod stream;
 mod whereabouts;
@@ -87,6 +91,8 @@ pub use murmuration_core::{
 };
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
+pub use calls::KeyFate;
+pub use calls::Publication;
 pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
@@ -108,7 +114,6 @@ pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
 pub use pending::Pending;
-pub use publishing::Publication;
 pub use rest::SuspendError;
 #[doc(hidden)]
 pub use runtime::runtime;
@@ -117,7 +122,6 @@ pub use showdown::ShowdownError;
 pub use snapshots::{Snapshot, SnapshotError, SnapshotUpload};
 pub use states::States;
 pub use stream::presence::Players;
-pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::contact::NamedContact;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-use crate::driver::Order;
+use crate::order::Order;
 use crate::{Answer, GameProfile, Listed, Node, Page, PeerId, Pending, Stopped, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);

@@ -1,24 +1,13 @@
 //! A game's session starts its peer again after a repair. A stop or a leave then reaches that run too.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use tokio::sync::mpsc::WeakUnboundedSender;
 
-use crate::driver::Order;
-use crate::node::{Farewell, State};
+use crate::node::{Farewell, NextRun, State};
+use crate::order::Order;
 use crate::{Node, Pending, StartError, Stopped, lock};
-
-#[derive(Default)]
-pub(crate) enum NextRun {
-    #[default]
-    Allowed,
-    Forbidden,
-    /// These have asked for an end meanwhile.
-    Beginning(Vec<Box<dyn Farewell>>),
-    /// A handle to an earlier run does not keep it running.
-    Begun(Weak<State>, WeakUnboundedSender<Order>),
-}
 
 fn end(
     state: &State,

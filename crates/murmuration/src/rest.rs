@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::driver::Order;
+use crate::order::Order;
 use crate::{Coded, ErrorCode, Node, Pending, Stopped};
 
 /// A handover gets this many rounds, and at least this long, as a leave does.

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use murmuration_client::showdown::{BadTerms, Revealed, Showdown, Tally};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::calls::{Batch, Publication, Request};
 use crate::code::{Coded, ErrorCode};
-use crate::publishing::{Batch, Publication, Request};
 use crate::stream::source::Source;
 use crate::{
     Bookmark, Delivery, Gap, Node, PeerId, Pending, Position, PublishError, Refused, Stopped,

@@ -7,10 +7,10 @@ use std::time::Duration;
 use tokio::sync::mpsc::WeakUnboundedSender;
 use tokio::time::{Instant, sleep};
 
-use crate::driver::Order;
 use crate::net::opener::{Opener, RENEW_EVERY};
 use crate::net::{CHECK_ADDRESS_EVERY, Locator, lan};
 use crate::node::State;
+use crate::order::Order;
 use crate::{Node, Reach, lock};
 
 /// A router that has just come up, or a name that has just changed, is asked again this soon. The pause then doubles.

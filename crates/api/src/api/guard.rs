@@ -19,6 +19,7 @@ use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 use super::signed::Nonces;
 use super::{ApiError, page, request};
 use crate::Access;
+use crate::api::memory::IsReader;
 use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
@@ -40,10 +41,6 @@ const READABLE: [&str; 15] = [
     "/v1/status",
     "/v1/voters",
 ];
-
-/// Marks a request that shows the read-only token. It must change nothing.
-#[derive(Clone)]
-pub(super) struct IsReader;
 
 pub(super) struct Guard {
     /// Hashes compare in constant time.

@@ -21,7 +21,6 @@ use axum::response::{IntoResponse, Response};
 use murmuration::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::guard::IsReader;
 use super::{ApiError, Shared};
 
 const PASSING_BYTES: usize = 64 << 20;
@@ -107,3 +106,7 @@ impl AsRef<[u8]> for Held {
         &self.bytes
     }
 }
+
+/// Marks a request that shows the read-only token. It must change nothing.
+#[derive(Clone)]
+pub(super) struct IsReader;

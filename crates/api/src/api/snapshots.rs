@@ -14,10 +14,10 @@ use murmuration::{
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::guard::IsReader;
 use super::request::Upload;
 use super::{Api, ApiError, Shared, request};
 use crate::SnapshotReport;
+use crate::api::memory::IsReader;
 
 /// How long a request waits before it reports progress instead. The download goes on regardless.
 const WAIT: Duration = Duration::from_secs(5);

@@ -3,14 +3,13 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use murmuration_chain::client_event::Key;
-use murmuration_chain::topics::SignedHead;
-use murmuration_client::gateway::{Found, Output, Stats, Want};
+use murmuration_client::gateway::{Found, Output, Want};
 use murmuration_client::{ConnectionId, Gateway, Pass, TlsKey};
-use murmuration_core::{Block, Round};
+use murmuration_core::Round;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
@@ -18,12 +17,13 @@ use tokio::time::{MissedTickBehavior, interval, sleep_until};
 use super::door::{Caller, Door};
 use super::member::{Budget, find, look_at, other_gateways, stock_snapshots};
 use super::pipe::{Arrival, Outlet, outlet};
+use crate::calls::{Request, carry};
+use crate::clients::handle::{Handle, News};
 use crate::disk::secret_file::write_whole;
 use crate::net::forwarder::{Forwarder, Leases};
 use crate::net::opener::{Opener, RENEW_EVERY};
 use crate::net::{CHECK_ADDRESS_EVERY, Locator};
 use crate::node::State;
-use crate::publishing::{Request, carry};
 use crate::{
     Address, Link, Node, Options, PeerId, PublishError, Receipt, StartError, lock, random,
 };
@@ -35,25 +35,6 @@ const LOOKS_PER_ANNOUNCEMENT: u64 = 4;
 const QUEUED_NEWS: usize = 256;
 /// Besides the issuer. Each makes a link about 35 characters longer.
 const OTHERS_IN_A_LINK: usize = 3;
-
-/// What the member's driver hands its gateway.
-pub(crate) enum News {
-    Block(Arc<Block>),
-    SignedHead(Arc<SignedHead>),
-}
-
-/// What a gateway shares with the member's driver and handles.
-pub(crate) struct Handle {
-    news: mpsc::Sender<News>,
-    /// Where it listens on the machine's own network.
-    own: SocketAddr,
-    /// Present if the machine's address in that can change.
-    locator: Option<Locator>,
-    /// What it was told to give out, and else the port that the router has opened.
-    told: Option<Address>,
-    opened: Mutex<Option<SocketAddr>>,
-    pub stats: Mutex<Stats>,
-}
 
 /// A gateway that has its ports, and has yet to start.
 pub(crate) struct Bound(Door, mpsc::Receiver<News>, Opener);

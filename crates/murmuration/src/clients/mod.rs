@@ -3,6 +3,7 @@
 pub(crate) mod dial;
 mod door;
 pub(crate) mod gateway;
+pub(crate) mod handle;
 mod member;
 pub(crate) mod native;
 mod pipe;

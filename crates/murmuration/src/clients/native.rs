@@ -13,8 +13,8 @@ use tokio::sync::{mpsc, watch};
 
 use super::dial::{Transports, dial};
 use super::pipe::outlet;
+use crate::calls::Reply;
 use crate::date::today;
-use crate::publishing::Reply;
 use crate::{Link, Pending, Phase, Post, PublishError, Receipt, lock, random};
 
 /// A handle to a running client, which follows a world through its gateways and is no member. Clones share the

@@ -1,6 +1,6 @@
 //! Taking a folder's [claim](super::claim), after watching whether another process still writes its log.
 
-use std::fs::{self};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::thread::sleep;

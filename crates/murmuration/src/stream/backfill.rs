@@ -1,10 +1,9 @@
 //! Has the peer fetch the history that it has skipped: for a reader that asks, and so that the world keeps it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::node::State;
@@ -15,13 +14,6 @@ use crate::{Delivery, Gap, LogStats, Stopped, lock};
 const GRACE: Duration = Duration::from_secs(5);
 /// How often it looks whether the peer has fetched a stretch, and else whether it should.
 const LOOK: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
-
-/// Whether a reader has come to history that the peer lacks.
-#[derive(Default)]
-pub(crate) struct Demand {
-    is_made: AtomicBool,
-    news: Notify,
-}
 
 impl State {
     /// As [`deliveries`](Self::deliveries), with what has been fetched in place of a lost gap. There is no answer

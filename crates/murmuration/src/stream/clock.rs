@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-pub(crate) use murmuration_client::stream::Moment;
+use crate::Position;
 
-use crate::{Node, Position};
+pub(crate) use murmuration_client::stream::Moment;
 
 /// How far a peer has delivered.
 #[derive(Clone, Copy, Debug)]
@@ -27,13 +27,5 @@ impl Clock {
 
     pub fn time(&self) -> Duration {
         self.time_of(self.moment)
-    }
-}
-
-impl Node {
-    /// The world's time, as far as this peer has got. That may be ahead of the game's stream, so show
-    /// this, and let the game's rules go by [`Subscription::time`](crate::Subscription::time) alone.
-    pub fn time(&self) -> Duration {
-        self.state.clock.borrow().time()
     }
 }

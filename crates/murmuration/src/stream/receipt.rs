@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
+use crate::calls::KeyFate;
 use crate::node::State;
 use crate::stream::bookmark::checksum_of_prefix;
 use crate::{Bookmark, Receipt, lock};
-
-/// What became of the calls with one idempotency key.
-pub type KeyFate = murmuration_core::KeyFate<Receipt>;
 
 impl State {
     /// Hands on a receipt with its place: at once for a recent event, and else when the log has been read.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures_core::Stream;
 use tokio::sync::watch;
 
+use crate::node::Node;
 use crate::pending::{block_on, poll_freely};
 use crate::stream::bookmark::checksum_of_gap;
 use crate::stream::clock::Clock;
@@ -271,5 +272,17 @@ impl Stream for Subscription {
         let item = ready!(self.poll(cx));
         self.ended = item.is_err();
         Poll::Ready(Some(item))
+    }
+}
+
+impl Node {
+    /// Everything after a [`Bookmark`] or a bare position; `Position(0)` is the very beginning.
+    ///
+    /// If that is before what this peer has kept, the stream has one lost gap and then fails. If the peer
+    /// has not got there yet, the stream waits. If the owner's recovery has given up any event that the
+    /// reader has had, or the bookmark is of other events, the stream ends with [`Stopped::GivenUp`].
+    /// A bare position that can mean more than one event gets [`Stopped::ChecksumNeeded`].
+    pub fn subscribe(&self, after: impl Into<Bookmark>) -> Subscription {
+        Subscription::new(Source::new(&self.state), after.into())
     }
 }

@@ -6,11 +6,10 @@ use murmuration_core::{
     AccountProof, Barred, Certificate, Date, OwnerCommand, ParseError, Peer, PeerId, Recovery,
     Revocation, Roll, Roots, Time, Validity, World,
 };
-use tokio::sync::oneshot::Sender;
 
 use crate::date::today;
-use crate::driver::Order;
 use crate::net::shared::{SharedFounding, SharedGate};
+use crate::order::{Done, Order, OwnerTask};
 use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
@@ -161,14 +160,6 @@ impl Node {
         self.state.stopped().map_or(CommandError::Unknown, Into::into)
     }
 }
-
-/// A request that is answered later.
-pub(crate) enum OwnerTask {
-    CallRoll(Vec<PeerId>, Sender<Result<Roll, CommandError>>),
-    Enact(Box<OwnerCommand>, Done),
-}
-
-type Done = Sender<Result<(), CommandError>>;
 
 /// The requests that are under way.
 #[derive(Default)]

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::driver::Order;
+use crate::order::Order;
 use crate::world::contact::Name;
 use crate::world::new_roots::NewRoots;
 use crate::{Node, PeerId};
