@@ -11,9 +11,9 @@ use murmuration_lab::schedule::{Call, Exit, Micros, PeerIx, SECOND, call_of};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::record::Record;
+use crate::stage::{Letter, ORIGIN, Stage, TICK_US};
 use crate::streams::Streams;
-use crate::tally::Record;
-use crate::world::{Letter, ORIGIN, Stage, TICK_US};
 
 const TOPIC: TopicId = TopicId::from_bytes([0; 32]);
 const WARM_UP: &str = "warm-up";

@@ -1,6 +1,8 @@
 //! Runs iroh-gossip's protocol on a scenario's schedule and network, and prints a line of JSON.
 
 mod host;
+mod record;
+mod stage;
 mod streams;
 mod tally;
 #[cfg(test)]
@@ -16,7 +18,7 @@ use murmuration_lab::args::RunArgs;
 use murmuration_lab::schedule::{Action, Schedule};
 use serde_json::json;
 
-use crate::world::Stage;
+use stage::Stage;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use murmuration_lab::link::Link;
 use murmuration_lab::schedule::{InForce, Micros, PeerIx};
 
-use crate::world::{Letter, Message, Stage, TICK_US};
+use crate::stage::{Letter, Message, Stage, TICK_US};
 
 /// IPv4, UDP, QUIC's header and tag, and an ACK frame.
 const PACKET_BYTES: usize = 57;

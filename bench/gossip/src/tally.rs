@@ -5,39 +5,11 @@ use murmuration_lab::schedule::{Life, Micros, SECOND};
 use serde_json::{Value, json};
 
 use crate::host::Host;
-use crate::world::Stage;
+use crate::record::NEVER;
+use crate::stage::Stage;
 
 /// An event is owed to every peer that is healthy for this many rounds from its call.
 const DEADLINE_ROUNDS: u64 = 40;
-const NEVER: u32 = u32::MAX;
-
-/// What one machine did.
-#[derive(Default)]
-pub struct Record {
-    /// The calls that it broadcast.
-    pub accepted: Vec<u32>,
-    /// When it first delivered each call.
-    delivered_us: Vec<u32>,
-    duplicates: u64,
-    /// Deliveries of what nobody broadcast.
-    pub forged: u64,
-    /// What it sent during the load.
-    pub wire_bytes: u64,
-}
-
-impl Record {
-    pub fn new(calls: usize) -> Self {
-        Self { delivered_us: vec![NEVER; calls], ..Self::default() }
-    }
-
-    pub fn deliver(&mut self, call: u32, at: Micros) {
-        match self.delivered_us.get_mut(call as usize) {
-            Some(first @ &mut NEVER) => *first = at.try_into().expect("a run is under an hour"),
-            Some(_) => self.duplicates += 1,
-            None => self.forged += 1,
-        }
-    }
-}
 
 /// The run's figures, under the names that the lab's report gives them.
 pub fn figures(stage: &Stage, hosts: &[Host]) -> Value {
