@@ -201,3 +201,4 @@ pub use types::{
     Voters, World,
 };
 pub use types::{delta, pieces};
+pub use wire::{GameProfile, GameState, Profile};

@@ -77,7 +77,6 @@ pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
 };
 pub use murmuration_core::topics::Sections;
-pub use murmuration_core::wire::{GameProfile, GameState, Profile};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -89,6 +88,7 @@ pub use murmuration_core::{
 pub use murmuration_core::{
     Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Naming, Page, Standing, Voters,
 };
+pub use murmuration_core::{GameProfile, GameState, Profile};
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
 pub use calls::KeyFate;
