@@ -1,0 +1,197 @@
+//! Who deals. An election draws a *lot*, takes applications for a while, and lists those whom the lot ranks first.
+//! A silent dealer's seat goes to the next on that list, so a cheater cannot bring about an election by keeping silent.
+
+use murmuration_chain::types::codec::prefix;
+use murmuration_chain::types::{PeerId, World};
+use serde::{Deserialize, Serialize};
+
+use super::shares::{Key, Share};
+use super::{Purpose, Stamp};
+use crate::record::{Kind, Record, key, pack};
+use crate::replica::Replica;
+
+/// All but one of the dealers can foresee a draw, and any two can hold it up. Journal 6500 has the chances.
+const DEALERS: usize = 5;
+/// The whole list signs the next lot, so that cheaters who win one election cannot fix the next.
+const LISTED: usize = 12;
+/// The winners are seated this long after the first application, which is three times the aim for a delivery's p99.
+const WINDOW_MS: u64 = 1_500;
+/// An application still takes its rank this long afterwards, in case a stall has let only cheaters' through.
+const LATE_MS: u64 = 10_000;
+/// The first draw after this long calls an election, since honest dealers leave and cheaters stay.
+const TERM_MS: u64 = 300_000;
+/// A member sits out this long if its silence has undone a draw, or its key is false. A guess, since it may have crashed.
+const BAR_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub id: PeerId,
+    pub key: Key,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Panel {
+    /// The dealers, and then their runners-up.
+    list: Vec<Seat>,
+    /// Once the list has been full, its free places are not given to whoever asks first.
+    was_full: bool,
+    lot: [u8; 32],
+    /// When the lot was drawn, or once its election is over, when that ended.
+    pub since_ms: u64,
+    election: Election,
+    /// Each with the time at which it may deal again.
+    barred: Vec<(PeerId, u64)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+enum Election {
+    #[default]
+    Over,
+    /// Its lot is being drawn.
+    Called,
+    Open {
+        /// The next list so far.
+        applicants: Vec<Seat>,
+        closes_ms: Option<u64>,
+    },
+}
+
+impl Record {
+    /// There is one from the first time that a rule asks for a draw.
+    pub fn panel(&self) -> Option<Panel> {
+        self.get(&key(Kind::Panel, &[]))
+    }
+
+    fn put_panel(&mut self, panel: &Panel) {
+        self.put(&key(Kind::Panel, &[]), panel);
+    }
+
+    /// Bars the dealers who have let a draw fail, and has the wishes that need them wait for another.
+    fn give_up_overdue_draws(&mut self, panel: &mut Panel, now_ms: u64) {
+        self.overdue_dealers().into_iter().for_each(|it| panel.bar(it, now_ms));
+        self.take_back_draws(|id| panel.is_barred(id, now_ms));
+    }
+}
+
+impl Panel {
+    pub fn dealers(&self) -> &[Seat] {
+        &self.list[..self.list.len().min(DEALERS)]
+    }
+
+    pub fn is_dealer(&self, id: PeerId) -> bool {
+        self.dealers().iter().any(|it| it.id == id)
+    }
+
+    pub fn is_electing(&self) -> bool {
+        !matches!(self.election, Election::Over)
+    }
+
+    pub fn needs_election(&self, now_ms: u64) -> bool {
+        self.list.len() < if self.was_full { DEALERS } else { 1 }
+            || now_ms.saturating_sub(self.since_ms) >= TERM_MS
+    }
+
+    /// The lower the better.
+    pub fn rank(&self, id: PeerId) -> u64 {
+        u64::from_le_bytes(prefix(blake3::keyed_hash(&self.lot, &id.0).as_bytes()))
+    }
+
+    fn is_barred(&self, id: PeerId, now_ms: u64) -> bool {
+        self.barred.iter().any(|it| it.0 == id && now_ms < it.1)
+    }
+
+    fn bar(&mut self, id: PeerId, now_ms: u64) {
+        self.barred.retain(|it| it.0 != id && now_ms < it.1);
+        self.barred.push((id, now_ms.saturating_add(BAR_MS)));
+        self.list.retain(|it| it.id != id);
+        if let Election::Open { applicants, .. } = &mut self.election {
+            applicants.retain(|it| it.id != id);
+        }
+    }
+
+    /// The place that an application would take now.
+    pub fn place_for(&self, world: &World, id: PeerId, now_ms: u64) -> Option<usize> {
+        let (list, is_ranked) = match &self.election {
+            Election::Open { applicants, .. } => (applicants, true),
+            Election::Over if now_ms < self.since_ms.saturating_add(LATE_MS) => (&self.list, true),
+            Election::Over if !self.was_full => (&self.list, false),
+            _ => return None,
+        };
+        let is_eligible = (world.voters.is_empty() || world.voters.contains(&id))
+            && !self.is_barred(id, now_ms)
+            && list.iter().all(|it| it.id != id);
+        let is_worse = |it: &Seat| is_ranked && self.rank(it.id) > self.rank(id);
+        let place = is_eligible.then(|| list.iter().position(is_worse).unwrap_or(list.len()));
+        place.filter(|it| *it < LISTED)
+    }
+}
+
+impl Replica {
+    /// Calls an election, unless one is on.
+    pub(super) fn call_election(&mut self, world: &World, stamp: Stamp) {
+        let mut panel = self.record.panel().unwrap_or_default();
+        if panel.is_electing() {
+            return;
+        }
+        panel.election = Election::Called;
+        self.record.put_panel(&panel);
+        if panel.list.is_empty() {
+            // With nobody to sign it, the lot can only be hard to know long before.
+            self.open_election(&pack(&self.head));
+        } else {
+            self.open_draw(world, &panel.list, Purpose::Lot, stamp);
+        }
+    }
+
+    pub(super) fn open_election(&mut self, drawn: &[u8]) {
+        let mut panel = self.record.panel().unwrap_or_default();
+        panel.lot = blake3::derive_key("murmuration lot of dealers", &pack(&(panel.lot, drawn)));
+        panel.election = Election::Open { applicants: Vec::new(), closes_ms: None };
+        panel.since_ms = self.head.time_ms;
+        self.record.put_panel(&panel);
+    }
+
+    pub(super) fn take_application(&mut self, world: &World, seat: Seat, proof: Share) {
+        let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
+        let Some(place) = panel.place_for(world, seat.id, now_ms) else { return };
+        if !seat.key.is_proved(&seat.id.0, &proof) {
+            panel.bar(seat.id, now_ms);
+        } else if let Election::Open { applicants, closes_ms } = &mut panel.election {
+            applicants.insert(place, seat);
+            applicants.truncate(LISTED);
+            if closes_ms.is_none() {
+                self.wake_at(*closes_ms.insert(now_ms.saturating_add(WINDOW_MS)));
+            }
+        } else {
+            panel.list.insert(place, seat);
+            panel.list.truncate(LISTED);
+            panel.was_full |= panel.list.len() == LISTED;
+        }
+        self.record.put_panel(&panel);
+    }
+
+    /// Seats the applicants, if their time is over.
+    pub(super) fn close_election(&mut self) {
+        let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
+        let Election::Open { applicants, closes_ms } = &mut panel.election else { return };
+        if closes_ms.take_if(|it| *it <= now_ms).is_some() {
+            (panel.was_full, panel.list) = (applicants.len() == LISTED, std::mem::take(applicants));
+            (panel.election, panel.since_ms) = (Election::Over, now_ms);
+            self.record.give_up_overdue_draws(&mut panel, now_ms);
+            self.record.put_panel(&panel);
+        }
+    }
+
+    /// Takes silent dealers off the list. If that leaves nobody, they can still end their draws until others are elected.
+    pub(super) fn unseat(&mut self, world: &World, silent: &[PeerId], stamp: Stamp) {
+        let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
+        panel.list.retain(|it| !silent.contains(&it.id));
+        if !panel.list.is_empty() {
+            self.record.give_up_overdue_draws(&mut panel, now_ms);
+        }
+        self.record.put_panel(&panel);
+        if panel.needs_election(now_ms) {
+            self.call_election(world, stamp);
+        }
+    }
+}
