@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Answer, Peer, World, eventually};
 use crate::openapi;
 
-const MARKET: &str = r#"
+pub const MARKET: &str = r#"
 import { Game, Illegal } from "murmuration-peer";
 
 export default class Market extends Game {
@@ -33,13 +33,13 @@ export default class Market extends Game {
 "#;
 
 impl World {
-    fn build(&self, name: &str, source: &str) {
+    pub fn build(&self, name: &str, source: &str) {
         fs::write(self.path(&format!("{name}.js")), source).unwrap();
         self.succeeds(&format!("game build {name}.js --out {name}.wasm"));
     }
 
     /// Its file `world` names the market.
-    fn with_market(flags: &str) -> Self {
+    pub fn with_market(flags: &str) -> Self {
         let world = Self::new();
         ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
         world.build("market", MARKET);
@@ -49,7 +49,7 @@ impl World {
 }
 
 impl Peer {
-    fn playing(self) -> Self {
+    pub fn playing(self) -> Self {
         eventually("its game is ready", || {
             (self.status()["game"]["state"] == "ready").then_some(())
         });
@@ -57,7 +57,7 @@ impl Peer {
     }
 
     /// Makes a move exactly once, however busy the machine is.
-    fn play_as(&self, key: &str, action: Value) -> Value {
+    pub fn play_as(&self, key: &str, action: Value) -> Value {
         let call = || {
             self.call("POST /v1/moves", &[("idempotency-key", key)], action.to_string().as_bytes())
         };
@@ -67,17 +67,17 @@ impl Peer {
         .ok()
     }
 
-    fn play(&self, action: Value) -> Value {
+    pub fn play(&self, action: Value) -> Value {
         self.play_as(&fastrand::u64(..).to_string(), action)
     }
 
-    fn state(&self, query: &str) -> Answer {
+    pub fn state(&self, query: &str) -> Answer {
         eventually("it has a state", || {
             Some(self.get(&format!("/v1/state?{query}"))).filter(|it| it.status != 503)
         })
     }
 
-    fn reaches(&self, other: &Peer) {
+    pub fn reaches(&self, other: &Peer) {
         let of = |peer: &Peer| {
             let state = peer.state("").ok();
             ["position", "hash", "current_hash", "value"].map(|it| state[it].clone())
@@ -85,7 +85,7 @@ impl Peer {
         eventually("the states are equal", || (of(self) == of(other)).then_some(()));
     }
 
-    fn news(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
+    pub fn news(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
         let line = format!("GET /v1/news?{query}");
         let (head, body) = self.send(&line, &[], b"").unwrap().into_parts();
         assert_eq!(head.status, 200);
@@ -158,6 +158,44 @@ fn a_guest_needs_only_the_ticket_and_both_daemons_run_the_rules() {
     world.succeeds("game activate patched.wasm --data host");
     host.play(json!(["count"]));
     assert_eq!(host.state("path=turns").ok()["value"], 100);
+}
+
+#[test]
+fn bare_daemons_deal_each_chest_once_through_kills_and_a_replay_finds_the_same_loot() {
+    const CHESTS: &str = r#"import { Game } from "murmuration-peer";
+        export default class extends Game {
+          static moves = { open: ["integer"] };
+          loot = [];
+          open(ctx, chest) { ctx.draw("opened", chest); }
+          opened(ctx, chest) { this.loot.push([chest, ctx.random()]); ctx.tell(this.loot.at(-1)); }
+        }"#;
+    let world = World::new();
+    ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
+    world.build("chests", CHESTS);
+    world.succeeds("world new --friends --out world --round-ms 50 --game chests.wasm");
+    let first = world.found("0").playing();
+    let mut peers = Vec::from(world.join_all(["1", "2"], &first).map(Peer::playing));
+    peers.insert(0, first);
+    let loot = |peer: &Peer| peer.state("path=loot").ok()["value"].as_array().unwrap().clone();
+    for chest in 0..6 {
+        let mover = chest % 3;
+        assert_eq!(peers[mover].play(json!(["open", chest]))["ok"], true);
+        if chest >= 3 {
+            drop(peers.remove(mover));
+            let contact = format!("--join {}", peers[0].contact);
+            peers.insert(mover, world.start(&mover.to_string(), &contact).playing());
+        }
+        eventually("the chest opens", || (loot(&peers[mover]).len() > chest).then_some(()));
+    }
+    peers[1..].iter().for_each(|it| it.reaches(&peers[0]));
+    let loot = loot(&peers[0]);
+    assert!(loot.iter().map(|it| it[0].as_u64().unwrap()).eq(0..6), "{loot:?}");
+    let lines = world.succeeds("game replay --data 1");
+    let lines = lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    assert_eq!(
+        Vec::from_iter(lines.filter(|it| it["type"] == "told").map(|it| it["value"].clone())),
+        loot
+    );
 }
 
 #[test]
