@@ -29,8 +29,11 @@
 
 #![forbid(unsafe_code)]
 
+mod calls;
 mod clients;
 mod code;
+mod companions;
+mod date;
 mod disk;
 mod driver;
 mod error;
@@ -42,19 +45,24 @@ pub mod lab;
 mod log;
 #[doc(hidden)]
 pub mod logging;
+mod members;
 mod migrate;
+mod module_source;
 mod modules;
 mod net;
 mod next_run;
 mod node;
 mod options;
+mod order;
 mod pending;
 mod publishing;
 mod rest;
 mod runtime;
 pub mod seam;
 mod showdown;
+mod snapshot_turns;
 mod snapshots;
+mod start;
 mod states;
 mod stream;
 mod whereabouts;
@@ -77,26 +85,35 @@ pub use murmuration_core::{
     Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
     Topic, Validity, Void, World,
 };
+pub use murmuration_core::{
+    Answer, Duty, Line, Listed, MAX_LISTED, MAX_NAMED_VOTERS, Naming, Page, Standing, Voters,
+};
+pub use murmuration_core::{GameProfile, GameState, Profile};
 pub use murmuration_core::{Histogram, Role, RoundState, Source, Stage, Stages, Wait};
 
+pub use calls::KeyFate;
+pub use calls::Publication;
 pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::module_store::{has_modules, stored_module};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::snapshot_store::stored_snapshot;
 pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
+pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use members::Members;
 pub use migrate::{Migrated, migrate};
-pub use modules::{MAX_MODULE_BYTES, ModuleError, ModuleSource};
+pub use module_source::{MAX_MODULE_BYTES, ModuleSource};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
 pub use pending::Pending;
-pub use publishing::Publication;
 pub use rest::SuspendError;
 #[doc(hidden)]
 pub use runtime::runtime;
@@ -105,11 +122,11 @@ pub use showdown::ShowdownError;
 pub use snapshots::{Snapshot, SnapshotError, SnapshotUpload};
 pub use states::States;
 pub use stream::presence::Players;
-pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
+pub use world::contact::NamedContact;
+pub use world::new_roots::NewRoots;
 pub use world::owner::describe_recovery;
-pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
 pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};

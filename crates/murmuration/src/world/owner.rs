@@ -1,15 +1,15 @@
 //! What a world's owner signs, and the driver's part in putting it into effect.
 
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use murmuration_core::{
-    AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
-    Recovery, Revocation, Roll, Roots, Time, Validity, World,
+    AccountProof, Barred, Certificate, Date, OwnerCommand, ParseError, Peer, PeerId, Recovery,
+    Revocation, Roll, Roots, Time, Validity, World,
 };
-use tokio::sync::oneshot::Sender;
 
-use crate::driver::Order;
+use crate::date::today;
+use crate::net::shared::{SharedFounding, SharedGate};
+use crate::order::{Done, Order, OwnerTask};
 use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
@@ -108,10 +108,6 @@ pub fn describe_recovery(roll: &Roll) -> String {
     lines.join("\n")
 }
 
-pub(crate) fn today() -> Date {
-    Date(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
 impl Node {
     /// Bans a key from the world, until the owner certifies it anew.
     pub fn ban(&self, owner: &OwnerKey, player: PeerId) -> Pending<Result<(), CommandError>> {
@@ -165,14 +161,6 @@ impl Node {
     }
 }
 
-/// A request that is answered later.
-pub(crate) enum OwnerTask {
-    CallRoll(Vec<PeerId>, Sender<Result<Roll, CommandError>>),
-    Enact(Box<OwnerCommand>, Done),
-}
-
-type Done = Sender<Result<(), CommandError>>;
-
 /// The requests that are under way.
 #[derive(Default)]
 pub(crate) struct OwnerTasks {
@@ -221,12 +209,6 @@ impl OwnerTasks {
         self.enacting.retain(|(began, ..)| began.elapsed() < COMMAND_TIMEOUT);
     }
 }
-
-/// The core's latest gate, which the transport checks its links against.
-pub(crate) type SharedGate = Arc<Mutex<Gate>>;
-
-/// The world's founding, once it is known. The transport shows it, and refuses links with any other.
-pub(crate) type SharedFounding = Arc<std::sync::OnceLock<murmuration_core::Founding>>;
 
 /// Whether the world still wants this peer.
 pub(crate) struct Standing {
