@@ -886,3 +886,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6300](6300-what-still-counted-rounds.md) What still counted rounds where it meant time, and what rightly does
 - [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
+- [6301](6301-the-slowest-calls-of-a-small-world.md) The slowest calls of a small world: two copies for every seat, collecting by turns, and the costs beside whole periods
+- [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
