@@ -14,5 +14,6 @@ Its three records named the set's hash six times, and each had a label of 25 byt
 A record is terse only if its round went the usual way, and is otherwise written as before. The writer makes each certificate again and compares it, so nothing depends on a guess about the vote.
 
 **The format** is 11, and a log takes it with the first block that ends early. Such a world has ledger version 3, so no earlier release could follow it. Every other log keeps its bytes.
+The last segment's header is rewritten for that. A new segment would have been simpler, but would have moved the numbers by which people and tests name segments.
 
 A busy small world still writes more than it did, since most events now have a parcel and a round of their own.

@@ -155,8 +155,8 @@ pub trait Disk: Send {
     fn truncate(&mut self, segment: u64, bytes: u64) -> io::Result<()>;
 
     /// Durably writes bytes over the same ones in a segment, which a failed sync may have left only in a
-    /// cache. Called at the start only. The default suits a disk whose syncs cannot fail that way.
-    /// A repair, which works on the real files, also replaces a header with this.
+    /// cache. The default suits a disk whose syncs cannot fail that way. A repair, and the first round that ends early,
+    /// also replace a header with this, only so that an earlier release refuses the log.
     fn rewrite(&mut self, _segment: u64, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
         Ok(())
     }
