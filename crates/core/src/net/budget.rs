@@ -165,6 +165,11 @@ impl Budget {
         self.cpu_lag.is_felt()
     }
 
+    /// Whether it is not, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).
+    pub fn has_time_to_spare(&self) -> bool {
+        !self.is_short_of_time() && !self.slack.is_large(self.round)
+    }
+
     /// How long this many turns at the processor usually keep it waiting.
     pub fn turns(&self, count: u32) -> Duration {
         self.cpu_lag.turns(count)

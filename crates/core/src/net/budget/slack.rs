@@ -60,6 +60,11 @@ impl Slack {
         self.usual > round.mul_f64(GENERAL_ROUNDS)
     }
 
+    /// The same for this peer's own hops.
+    pub fn is_large(&self, round: Duration) -> bool {
+        self.per_hop > round.mul_f64(GENERAL_ROUNDS)
+    }
+
     /// This peer's delay, as its heartbeats give it.
     pub fn packed_delay(&self) -> u8 {
         self.delay.div_duration_f64(DELAY_UNIT).round() as u8
