@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `game`, `replica`, `record`, `turns`, `timers`, `bids`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
+//! | `game`, `replica`, `record`, `turns`, `timers`, `bids`, `draws`, `accounts`, `allowance`, `activation`, `envelope` | What every peer computes alike from the stream |
 //! | `library`, `inherit` | Calling a module's rules, and reading what native rules stored |
 //! | `engine` | Keeping a game in step with a member or a client, without I/O |
 //! | `player`, `outbox` | The player's moves, on the disk and on their way |
@@ -24,6 +24,7 @@ mod allowance;
 mod bids;
 mod chronicle;
 mod client;
+mod draws;
 mod engine;
 mod envelope;
 mod error;
@@ -56,10 +57,13 @@ use std::time::Duration;
 pub use activation::activated_module;
 pub use chronicle::{Chronicle, LineCursor, Point};
 pub use error::GameError;
-pub use game::{SNAPSHOT_STEP, is_snapshot};
+pub use game::{Contents, SNAPSHOT_STEP, is_snapshot};
 pub use library::Load;
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};
+#[cfg(feature = "member")]
+#[doc(hidden)]
+pub use member::{Onlooker, Sight};
 pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 #[cfg(feature = "member")]
 pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};
