@@ -236,7 +236,11 @@ impl Voter {
         match self.promise {
             Promise::Holds(digest) if is_for(digest) => Memory::Holding,
             Promise::Backs(digest) if is_for(digest) => Memory::Backing,
-            _ if vote.1 == Step::Release && self.backed() == Some(vote.2) => Memory::Sure,
+            // This counts as sure, and tells a collector that the seat needs a release itself.
+            Promise::Holds(digest) if (vote.1, vote.2) == (Step::Release, digest) => {
+                Memory::Holding
+            }
+            Promise::Backs(digest) if (vote.1, vote.2) == (Step::Release, digest) => Memory::Sure,
             _ => memory,
         }
     }

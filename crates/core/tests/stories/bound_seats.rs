@@ -75,7 +75,8 @@ fn seats_that_hold_many_sets_are_released_although_no_collector_passes_their_dis
     village.assert_one_world(left.iter().copied());
 }
 
-/// Every hub lies, and has each of its seats hold a set that no other has. So no two releases add up.
+/// Every hub lies, and has each of its seats back a set that no other has. So no two releases add up. Ten seats never
+/// get their sets, and releases for those would only fill the collectors' lines.
 #[test]
 fn seats_that_each_hold_a_set_of_their_own_are_released() {
     let mut village = Village::on_strong_lines(66, 0, |_| {});
@@ -97,13 +98,22 @@ fn seats_that_each_hold_a_set_of_their_own_are_released() {
         let liar = hubs[index as usize % hubs.len()];
         let parcel = sign(&mut village, liar, (round, index / hubs.len() as u32), b"drafted");
         link(&mut village, liar, seat);
-        tell(&mut village, liar, seat, &Frame::Ball(1, &parcel.bytes));
+        if index >= 10 {
+            tell(&mut village, liar, seat, &Frame::Ball(1, &parcel.bytes));
+        }
         draft_for(&mut village, &hubs, seat, &parcel);
     }
     village.run(0.3);
-    assert!(held.borrow().len() >= others.len(), "{} sets are held", held.borrow().len());
+    assert!(held.borrow().len() >= others.len() - 10, "{} sets are held", held.borrow().len());
     hubs.iter().for_each(|&it| village.cut_power(it));
-    village.forger = None;
+    let (unbound, mut is_late) = (others[..10].to_vec(), false);
+    village.forger = Some(Box::new(move |_, to, frame| match frame {
+        Frame::Message(Message::Vote { vote, .. }) => is_late |= vote.statement.attempt > 2,
+        Frame::Message(Message::Dissent(sum)) if sum.statement.round == round => {
+            assert!(is_late || !unbound.contains(&to), "a seat that is not bound is released")
+        }
+        _ => {}
+    }));
     assert!(gets_past(&mut village, others[0], round, 8));
     village.assert_one_world(others.into_iter());
 }

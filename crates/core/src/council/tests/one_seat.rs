@@ -400,7 +400,7 @@ impl Machine {
         let backed = state.seat.voter().backed();
         let release = (attempt, Step::Release, backed.unwrap_or(Digest::NONE));
         let releases = state.will_send(release);
-        let is_sure = state.claim(release) == Memory::Sure;
+        let is_sure = state.claim(release) <= Memory::Sure;
         assert!(releases && (is_sure || backed.is_none()), "stuck: {:?}", state.key());
     }
 }
