@@ -29,7 +29,7 @@ export interface WorldSettings {
   rules?: string;
   /** Put joins and leaves in the stream, each at a position of its own. */
   presence?: boolean;
-  /** The length of a round: 100, the default, suits the internet, and 10 a LAN. */
+  /** The longest that a round lasts, 100 by default. A small world ends its rounds sooner by itself. */
   roundMs?: number;
   /** The only peers that may vote: public keys, or `"host"`. No other's vote is waited for, and they alone decide its rounds. */
   voters?: string[];
@@ -319,6 +319,19 @@ export class Peer implements AsyncDisposable {
   /** Bans the key `player` and voids its certificates, given the path of the owner's key. */
   async ban(player: string, ownerKey: string): Promise<void> {
     await this.#call({ call: "owner", order: { ban: { player, owner_key: ownerKey } } });
+  }
+
+  /** Names the only peers that may vote, by their keys. It resolves once that is sealed. */
+  async nameVoters(voters: string[], ownerKey: string): Promise<void> {
+    await this.#call({ call: "owner", order: { name_voters: { voters, owner_key: ownerKey } } });
+  }
+
+  /**
+   * Serves the HTTP API, the metrics and the status page until the peer stops. A bare port is on loopback,
+   * and 0 picks a free one. It resolves to the page's address, which holds the token.
+   */
+  async serveApi(address: string | number = 0): Promise<string> {
+    return (await this.#call({ call: "serve_api", address: String(address) })).ok;
   }
 
   /** The settings that the owner can change, as far as this peer has followed its world. */

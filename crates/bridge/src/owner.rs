@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use murmuration::{Certificate, MAX_CERTIFICATE_LIFE, Node, OwnerKey, SettingsChange, WorldFile};
+use murmuration_api::{bad_request, parse};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::Problem;
-use crate::request::{bad_request, parse};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -26,6 +26,10 @@ pub(crate) enum OwnerCall {
     },
     Ban {
         player: String,
+        owner_key: PathBuf,
+    },
+    NameVoters {
+        voters: Vec<String>,
         owner_key: PathBuf,
     },
     Settings,
@@ -50,6 +54,11 @@ impl OwnerCall {
                 }
                 Self::Ban { player, owner_key } => {
                     node?.ban(&load(&owner_key)?, parse("player", &player)?).await?.into()
+                }
+                Self::NameVoters { voters, owner_key } => {
+                    let voters: Result<Vec<_>, _> =
+                        voters.iter().map(|it| parse("voters", it)).collect();
+                    node?.name_voters(&load(&owner_key)?, &voters?).await?.into()
                 }
                 Self::Settings => json!(node?.settings()),
                 Self::ChangeSettings { settings, owner_key } => {

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use murmuration_client::showdown::{BadTerms, Revealed, Showdown, Tally};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::publishing::{Batch, Publication, Request};
+use crate::calls::{Batch, Publication, Request};
+use crate::code::{Coded, ErrorCode};
 use crate::stream::source::Source;
 use crate::{
     Bookmark, Delivery, Gap, Node, PeerId, Pending, Position, PublishError, Refused, Stopped,
@@ -213,5 +214,16 @@ async fn insist(calls: mpsc::Sender<Request>, topic: Option<Topic>, payload: Opt
             _ => {}
         }
         tokio::time::sleep(RETRY).await;
+    }
+}
+
+impl Coded for ShowdownError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NoTimeToReveal => ErrorCode::BadRequest,
+            Self::Lost(_) => ErrorCode::Lost,
+            Self::Stopped(_) => ErrorCode::Stopped,
+        }
     }
 }

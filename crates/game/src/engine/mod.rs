@@ -3,6 +3,8 @@
 //! `reading` follows the stream, `stuck` has what a game does when it cannot, and `patching` the owner's side of an
 //! activation. This file has the player's side: outcomes, sending, and batches for the screen.
 
+#[cfg(feature = "member")]
+mod copies;
 mod feed;
 mod link;
 #[cfg(feature = "member")]
@@ -24,9 +26,10 @@ pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 pub(crate) use self::patching::Order;
 pub(crate) use self::stuck::Rescue;
 use self::stuck::Stuck;
+use crate::draws::Dealer;
 use crate::game::{Clock, Game};
 use crate::library::{Library, Load};
-use crate::player::Sender;
+use crate::player::{Sender, UNNUMBERED};
 use crate::prediction::{OWN_STEPS, Prediction};
 use crate::replica::{FAILED, Note, Replica};
 use crate::screen::{Batch, Desk, Opening, Part};
@@ -76,6 +79,8 @@ pub(crate) struct Engine {
     told_wait: Option<Wait>,
     /// There is one only while the game is ready.
     sender: Option<Sender>,
+    /// A member's. It works only while there is a sender.
+    dealer: Option<Dealer>,
     has_entered: bool,
     /// The words of the last failure of one of the player's moves.
     failure: Option<(Position, Outcome)>,
@@ -86,6 +91,8 @@ pub(crate) struct Engine {
     guess: Option<Prediction>,
     #[cfg(feature = "member")]
     patches: std::collections::VecDeque<patching::Patching>,
+    #[cfg(feature = "member")]
+    copies: Option<copies::Copies>,
 }
 
 /// What the engine has to go on from.
@@ -126,6 +133,7 @@ impl Engine {
             own_wait: None,
             told_wait: None,
             sender: None,
+            dealer: None,
             has_entered: false,
             failure: None,
             notes: Vec::new(),
@@ -134,6 +142,8 @@ impl Engine {
             guess: None,
             #[cfg(feature = "member")]
             patches: Default::default(),
+            #[cfg(feature = "member")]
+            copies: None,
         }
     }
 
@@ -319,6 +329,7 @@ impl Engine {
         if is_current && self.sender.is_none() {
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
+            self.dealer = link.dealers_seed().map(|it| Dealer::new(self.desk.player.id, it));
             self.feed.push(News::Ready);
         }
         let (mut news, replica) = (Vec::new(), self.replica().filter(|_| self.sender.is_some()));
@@ -339,6 +350,7 @@ impl Engine {
         let may_publish = link.may_publish().unwrap_or_else(|numbers| {
             let least = numbers.iter().copied().fold(u64::MAX, u64::min);
             self.sender.iter_mut().for_each(|it| it.send_again(least));
+            self.dealer.iter_mut().for_each(Dealer::send_again);
             #[cfg(feature = "member")]
             self.send_patch_again(&numbers);
             false
@@ -349,6 +361,11 @@ impl Engine {
         #[cfg(feature = "member")]
         self.send_patch(link);
         if let (Some(replica), Some(sender)) = (self.replica().cloned(), &mut self.sender) {
+            // Shares go first, since other players wait for them.
+            if let (Some(dealer), Held::Game(game)) = (&mut self.dealer, &self.held) {
+                let posts = dealer.take(link, &self.desk.player.world, game, self.time);
+                link.publish(posts.into_iter().map(|it| (UNNUMBERED, it)).collect());
+            }
             let events = sender.take(&self.desk.player, &replica.record, self.time).into_iter();
             let post = |payload| Post { topic: replica.topic.clone(), payload };
             link.publish(events.map(|(number, payload)| (number, post(payload))).collect());
@@ -373,6 +390,8 @@ impl Engine {
             self.view = view.clone();
         }
         let mut parts = self.feed.finish(view);
+        #[cfg(feature = "member")]
+        self.copies.iter_mut().for_each(|it| it.add(&parts));
         let has_news = parts.iter().any(|it| matches!(it, Part::News(_)));
         parts.push_back(Part::FirstWaiting(lock(&self.desk.player.outbox).first_waiting()));
         let guess = (self.manner.predicts && wants_guesses).then(|| self.predict(link)).flatten();
