@@ -50,19 +50,24 @@ Two seats buy one second try for the wishes then open, and cost both seats for t
 
 ## Measured
 
-These are real daemons with default settings, in `bench/chests.py`: an optimised development build, on loopback with no added delay, and all on two cores of a very busy machine. Each ran once, with the first build's elections. Times are in milliseconds, from the scheduled call.
+These are real daemons with default settings, in `bench/chests.py`: an optimised development build, on loopback with no added delay, and all on seven shared cores of a very busy machine. Each ran once. Times are in milliseconds, from the scheduled call.
 
 | Members | Chests a second | A move: p50, p99 | A chest: p50, p99 | Dealers' events a second |
 |---|---|---|---|---|
-| 1 | 20 | 69, 119 | 169, 220 | 8 |
-| 2 | 20 | 18, 45 | 43, 78 | 39 |
-| 3 | 20 | 27, 99 | 60, 183 | 57 |
-| 3 | 300 | 54, 205 | 118, 303 | 122 |
-| 7 | 20 | 75, 226 | 168, 398 | 80 |
-| 5, of which one is killed | 20 | 77, 173 | 183, 330 | 60 |
+| 1 | 20 | 71, 124 | 173, 223 | 8 |
+| 2 | 20 | 22, 58 | 49, 117 | 40 |
+| 3 | 20 | 29, 73 | 66, 138 | 59 |
+| 3 | 300 | 35, 95 | 77, 156 | 122 |
+| 7 | 20 | 61, 151 | 157, 260 | 92 |
+| 16 | 20 | 143, 322 | 261, 585 | 52 |
+| 5, of which one is killed | 20 | 128, 608 | 245, 1,036 | 54 |
 
-The first chest of each run took 2.9 to 3.2 s. Half of that is the election's window, and the rest is an idle world's delay in firing its timer.
+A chest took 1.8 to 2.6 times as long as a move at the median. A share is published just after a round has ended, so it waits for a whole one, where a move waits for half.
+An earlier run of the last row, on the first build and a quieter machine, gave 77 and 173 ms for a move, and 183 and 330 for a chest.
+The first chest of each run took 1.8 to 3.2 s. Of that, 1.5 s is the election's window, and the rest is an idle world's delay in firing its timer.
 A world with rounds of 100 ms has at most about ten draws a second, and so 50 events of dealers, however many chests it opens. No world of over 80 games has been run with draws, even simulated.
+
+The property test passed 84 seeds. It fails if a wish may join an earlier round's draw. With shares left unchecked and the history left out of the statement, it and the test of recoveries both fail.
 
 ## Deposits
 

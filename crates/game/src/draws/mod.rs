@@ -31,8 +31,7 @@ use crate::timers::Timer;
 
 /// A dealer's share is overdue after this long. A stall can take 3.2 s of it, and an idle world 1.6 s.
 const PATIENCE_MS: u64 = 5_000;
-/// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps. A
-/// draw takes a member about 2 ms.
+/// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps.
 const PACE: (u64, u64) = (25, 8);
 /// Stands for the draw of the wishes that are in none.
 const WAITING: u64 = u64::MAX;
