@@ -18,12 +18,18 @@ pub struct Browser {
 impl Browser {
     /// In it, `evil.example` resolves to this machine, as after DNS rebinding, and no other name does.
     pub fn start() -> Self {
-        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
-        let mut driver = Process(driver.unwrap());
-        let mut lines =
-            BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let port = lines
-            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")));
+        // On a busy machine it can exit before it has a port.
+        let (driver, port) = eventually("the driver has a port", || {
+            let driver =
+                Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
+            let mut driver = Process(driver.unwrap());
+            let mut lines =
+                BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+            let port = lines.find_map(|line| {
+                Some(line.split_once("successfully on port ")?.1.replace('.', ""))
+            });
+            Some((driver, port?))
+        });
         let mut flags = vec![
             "--headless",
             "--disable-gpu",
@@ -39,10 +45,8 @@ impl Browser {
         if Command::new("id").arg("-u").output().unwrap().stdout == b"0\n" {
             flags.push("--no-sandbox");
         }
-        let mut browser = Self {
-            session: format!("http://127.0.0.1:{}/session", port.unwrap()),
-            _driver: driver,
-        };
+        let mut browser =
+            Self { session: format!("http://127.0.0.1:{port}/session"), _driver: driver };
         let wanted = json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": { "args": flags } } } });
         browser.session += &format!("/{}", browser.post("", wanted)["sessionId"].as_str().unwrap());
         browser
