@@ -2,7 +2,7 @@
 
 import { existsSync } from "node:fs";
 import { createRequire } from "node:module";
-import { dirname, join } from "node:path";
+import { dirname, isAbsolute, join } from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { MurmurationError } from "./types.js";
@@ -22,8 +22,8 @@ let native: Native | undefined;
 export function loadNative(): Native {
   if (native) return native;
   const name = `${process.platform}-${process.arch}.node`;
-  // A bundle in CommonJS has no `import.meta`.
-  const self = typeof __filename === "string" ? __filename : fileURLToPath(import.meta.url);
+  // A bundle in CommonJS has no `import.meta`, and `node -e` sets a global `__filename` that is no path.
+  const self = typeof __filename === "string" && isAbsolute(__filename) ? __filename : fileURLToPath(import.meta.url);
   const places = [
     process.env.MURMURATION_NATIVE,
     join(dirname(self), "..", "native", name),

@@ -17,4 +17,4 @@ const peer = await Peer.start({ dataDir: "ann", host: { game: "market.wasm" }, l
 await peer.live();
 await peer.stop();
 END
-timeout 120 node play.js
+timeout 120 node -e 'import("./play.js")'
