@@ -4,40 +4,14 @@
 //! them. So none can be replayed, and two that swap places leave the later one standing.
 
 use bytes::Bytes;
-use murmuration_chain::types::{Identity, Position, Signature, World};
+use murmuration_chain::types::{Identity, World};
 use murmuration_module::ModuleId;
-use serde::{Deserialize, Serialize};
 
-use crate::envelope::{Body, Turn, unwrap, wrap};
-use crate::record::pack;
+use crate::envelope::{Body, Turn, pack, unwrap, wrap};
+use crate::terms::{Signed, Terms};
 
 /// No game with native rules has this version.
 const NO_NATIVE_VERSION: u32 = u32::MAX - 1;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Terms {
-    pub serial: u64,
-    pub module: [u8; 32],
-    /// With one it takes effect there, and not at its own position.
-    pub base: Option<Base>,
-}
-
-/// An earlier point, past which the games could not get.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Base {
-    pub position: Position,
-    pub time_ms: u64,
-    /// The hash of the snapshot that native rules left there.
-    pub native: Option<[u8; 32]>,
-    /// Whether the owner has asked that later moves be played again on the new rules.
-    pub replays: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Signed {
-    terms: Terms,
-    signature: Signature,
-}
 
 impl Terms {
     pub fn module(&self) -> ModuleId {

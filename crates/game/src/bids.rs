@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::GameError;
-use crate::record::{Kind, Record, key, pack};
+use crate::envelope::pack;
+use crate::record::{Kind, Record, key};
 use crate::vetting::vetted;
 
 /// A result must fit in its rule's memory, and keys may be free. This is room for 12,000 short bids.

@@ -13,7 +13,7 @@ use murmuration_chain::types::codec::prefix;
 use murmuration_client::{Bookmark, Delivery, Item};
 use murmuration_module::{Entry, Field, State};
 
-use crate::record::pack;
+use crate::envelope::pack;
 use crate::replica::Head;
 use crate::script::{Advance, Replay};
 use crate::{GameError, News};

@@ -7,7 +7,7 @@ use murmuration_chain::types::{
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 
-use crate::activation::Signed;
+use crate::terms::Signed;
 
 /// The first byte occurs in no UTF-8 text, and the second is the format.
 const PREFIX: &[u8] = b"\xfe\x01";
@@ -65,7 +65,7 @@ pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> By
         postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes");
     match body {
         Body::Account(_, Some(certificate)) => bytes.extend(certificate.encode()),
-        Body::Activation(.., Some(activation)) => bytes.extend(crate::record::pack(activation)),
+        Body::Activation(.., Some(activation)) => bytes.extend(crate::envelope::pack(activation)),
         _ => {}
     }
     bytes.into()
@@ -89,6 +89,10 @@ pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
     let is_bare = || !payload.starts_with(SHOWDOWN_PREFIX) && !payload.starts_with(MEMBERS_PREFIX);
     let bare = || is_bare().then(|| (None, Body::Move(payload.clone())));
     wrapped().or_else(bare)
+}
+
+pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
 #[cfg(test)]

@@ -5,7 +5,6 @@ use murmuration::{Coded, ErrorCode, StartError, Stopped};
 use murmuration_client::Ended;
 
 use crate::envelope::MAX_MOVE_BYTES;
-use crate::outbox::MAX_WAITING;
 
 /// Why a session has ended, or a call did nothing. Moves that are in the outbox stay there.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -78,3 +77,5 @@ impl Coded for GameError {
         }
     }
 }
+
+pub(crate) const MAX_WAITING: usize = 65_536;

@@ -8,12 +8,13 @@ use murmuration_chain::topics::Sections;
 use murmuration_chain::types::{self, MEMBERS_PREFIX, Offer, Position, Snapshot, Topic};
 use murmuration_client::{Delivery, Item};
 use murmuration_module::{Manifest, ModuleId, State, Store};
-use serde::{Deserialize, Serialize};
 
-use crate::activation::Terms;
+use crate::envelope::pack;
 use crate::library::Halt;
-use crate::record::{Record, pack};
+use crate::record::Record;
 use crate::replica::{Head, Replica, Stage};
+use crate::snapshot::{Clock, sections_of};
+use crate::terms::Terms;
 use crate::timers::TimerId;
 use crate::{inherit, millis};
 
@@ -49,16 +50,6 @@ pub(crate) struct Game {
     before_timers: BTreeMap<usize, Arc<Replica>>,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Clock {
-    pub position: Position,
-    /// That position's time.
-    pub time_ms: u64,
-    /// The position of the last activation that took effect at an earlier one. Games may differ in what they had
-    /// before it, so they take no snapshot until there, and compare none.
-    pub rescued_at: Position,
-}
-
 #[derive(Clone, Copy, Default)]
 struct LastSnapshot {
     time_ms: u64,
@@ -86,13 +77,6 @@ pub(crate) fn topics_of(manifest: &Manifest) -> Result<Vec<Option<Topic>>, Strin
         return Err(format!("a game has at most {MAX_TOPICS} topics, and each once"));
     }
     Ok(if topics.is_empty() { vec![None] } else { topics.into_iter().collect() })
-}
-
-/// A snapshot's part for each topic, or else the whole.
-pub(crate) fn sections_of(snapshot: &Bytes) -> Vec<(Option<Topic>, Bytes)> {
-    let Sections { topics, rest } = Sections::split(snapshot);
-    let rest = topics.is_empty().then_some((None, rest));
-    topics.into_iter().map(|(topic, it)| (Some(topic), it)).chain(rest).collect()
 }
 
 /// The name under which a snapshot is sealed, unless it is too large.

@@ -43,6 +43,8 @@ mod replica;
 mod screen;
 mod script;
 pub mod shell;
+mod snapshot;
+mod terms;
 #[cfg(all(test, feature = "member"))]
 mod tests;
 mod timers;
@@ -50,6 +52,7 @@ mod turns;
 #[cfg(feature = "member")]
 mod typed;
 mod vetting;
+mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -68,10 +71,11 @@ pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 #[cfg(feature = "member")]
 pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};
 pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
-pub use screen::{Opening, View};
+pub use screen::Opening;
 pub use script::{Played, Replay, Step, run_script};
 #[cfg(feature = "member")]
 pub use typed::{Checked, Script, Session, player};
+pub use view::View;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/rust-rules.md")]

@@ -9,7 +9,6 @@ use murmuration_module::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::GameError;
-use crate::replica::Head;
 
 /// Names one of the player's own moves, within one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -30,13 +29,13 @@ pub enum Outcome {
 impl Outcome {
     /// Whether the allowances had no steps for a move that no session made. It has changed nothing, and can be made again.
     pub fn is_put_off(&self) -> bool {
-        matches!(self, Self::Illegal(reason) if reason == crate::replica::PUT_OFF)
+        matches!(self, Self::Illegal(reason) if reason == crate::news::PUT_OFF)
     }
 
     /// The cause and the place, if the rule panicked, threw or passed a limit.
     pub fn failure(&self) -> Option<&str> {
         let Self::Illegal(reason) = self else { return None };
-        reason.strip_prefix(crate::replica::FAILED)?.strip_prefix(": ")
+        reason.strip_prefix(crate::news::FAILED)?.strip_prefix(": ")
     }
 }
 
@@ -143,11 +142,11 @@ pub struct Notice {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cursor {
     pub(crate) count: u64,
-    position: Position,
+    pub(crate) position: Position,
     /// A checksum of all news so far and of the rules that told it, which tells two histories apart.
-    checksum: u32,
+    pub(crate) checksum: u32,
     /// That of its position, unless the game has had no event yet.
-    history: Option<HistoryId>,
+    pub(crate) history: Option<HistoryId>,
 }
 
 impl Cursor {
@@ -159,24 +158,6 @@ impl Cursor {
     /// The place of that position, by which a peer can tell whether a recovery has given the news up.
     pub fn place(self) -> Option<Bookmark> {
         self.history.map(|it| Bookmark::new(self.position, it))
-    }
-
-    /// That of the news which follows the last of a replica with this head.
-    pub(crate) fn next(head: &Head, news: &News) -> Self {
-        let Head { cursor: last, position, time_ms, history, .. } = *head;
-        let mut checksum = crc32fast::Hasher::new_with_initial(last.checksum);
-        checksum.update(&head.module);
-        [position.0, time_ms].iter().for_each(|it| checksum.update(&it.to_le_bytes()));
-        match news {
-            News::Move { account, json, outcome, .. } => {
-                let is_taken = [u8::from(*outcome == Outcome::Taken)];
-                [account.as_bytes(), json, &is_taken].iter().for_each(|it| checksum.update(it));
-            }
-            News::Presence { account, .. } => checksum.update(account.as_bytes()),
-            News::Told(json) => checksum.update(json),
-            _ => {}
-        }
-        Self { count: last.count.wrapping_add(1), position, checksum: checksum.finalize(), history }
     }
 }
 
@@ -216,3 +197,9 @@ impl FromStr for Cursor {
         })
     }
 }
+
+/// All that is stored of a failure, since its words may differ between machines.
+pub(crate) const FAILED: &str = "the rules failed on this move";
+
+/// The reason of a move that was short of steps, and that no session will send again.
+pub(crate) const PUT_OFF: &str = "the world has no steps to spare for this move now; make it again";

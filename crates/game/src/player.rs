@@ -9,7 +9,8 @@ use murmuration_chain::gate::Gate;
 use murmuration_chain::types::{Certificate, PeerId, World};
 
 use crate::envelope::{Body, MAX_MOVE_BYTES, Turn, wrap};
-use crate::outbox::{MAX_WAITING, Outbox};
+use crate::error::MAX_WAITING;
+use crate::outbox::Outbox;
 use crate::record::Record;
 use crate::turns::WINDOW;
 use crate::{GameError, MoveId, lock, millis};

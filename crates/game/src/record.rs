@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Credit;
+use crate::envelope::pack;
 use crate::turns::Turns;
 
 /// The first byte of each kind of key.
@@ -69,10 +70,6 @@ impl From<&Revocation> for Standing {
     fn from(it: &Revocation) -> Self {
         Self { issued: it.issued, is_ban: true }
     }
-}
-
-pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
 pub(crate) fn key(kind: Kind, parts: &[&[u8]]) -> Vec<u8> {

@@ -8,19 +8,16 @@ use murmuration_chain::types::{Event, HistoryId, PeerId, Position, Topic, World}
 use murmuration_module::{Failure, Limits, Manifest, ModuleId, Ran, State, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::activation::Terms;
 use crate::allowance::{Offer, Pools, RESULT_BYTE_STEPS, RULE_STEPS};
-use crate::envelope::{Body, unwrap};
+use crate::envelope::{Body, pack, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
-use crate::record::{Player, Record, pack};
+use crate::news::{FAILED, PUT_OFF};
+use crate::record::{Player, Record};
+use crate::terms::Terms;
 use crate::{Cursor, News, Outcome, fitness};
 
 /// A reason is stored, and may quote what a player sent.
 const MAX_REASON_BYTES: usize = 200;
-/// All that is stored of a failure, since its words may differ between machines.
-pub(crate) const FAILED: &str = "the rules failed on this move";
-/// The reason of a move that was short of steps, and that no session will send again.
-pub(crate) const PUT_OFF: &str = "the world has no steps to spare for this move now; make it again";
 
 /// A clone shares the record and the state.
 #[derive(Clone, Debug)]
@@ -435,4 +432,24 @@ pub(crate) enum Grant {
     Offered(u64),
     /// As many as any rule may have, whatever the pools hold.
     Whole,
+}
+
+impl Cursor {
+    /// That of the news which follows the last of a replica with this head.
+    pub(crate) fn next(head: &Head, news: &News) -> Self {
+        let Head { cursor: last, position, time_ms, history, .. } = *head;
+        let mut checksum = crc32fast::Hasher::new_with_initial(last.checksum);
+        checksum.update(&head.module);
+        [position.0, time_ms].iter().for_each(|it| checksum.update(&it.to_le_bytes()));
+        match news {
+            News::Move { account, json, outcome, .. } => {
+                let is_taken = [u8::from(*outcome == Outcome::Taken)];
+                [account.as_bytes(), json, &is_taken].iter().for_each(|it| checksum.update(it));
+            }
+            News::Presence { account, .. } => checksum.update(account.as_bytes()),
+            News::Told(json) => checksum.update(json),
+            _ => {}
+        }
+        Self { count: last.count.wrapping_add(1), position, checksum: checksum.finalize(), history }
+    }
 }

@@ -9,11 +9,11 @@ use murmuration_chain::types::{
 use murmuration_client::{Delivery, Item, Presence};
 use murmuration_module::ModuleId;
 
-use crate::activation::Terms;
 use crate::engine::Rescue;
 use crate::game::{Game, Progress};
 use crate::library::{Halt, Library, Load};
 use crate::replica::{Note, Replica, Stage};
+use crate::terms::Terms;
 use crate::{GameError, News, Notice, Outcome, View};
 
 /// A rule may ask for a draw whenever it gets one, and a script must still end.

@@ -19,13 +19,15 @@ use bytes::Bytes;
 use murmuration_chain::types::{Event, HistoryId, MEMBERS_PREFIX, PeerId, Timestamp, World};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::dealer::Dealer;
 use self::panel::Seat;
-pub(crate) use self::shares::{Key, Secret, Share};
+use crate::envelope::pack;
 use crate::library::Halt;
-use crate::record::{Kind, Record, key, pack};
+use crate::record::{Kind, Record, key};
 use crate::replica::{Replica, Stage};
 use crate::timers::Timer;
+
+pub(crate) use self::dealer::Dealer;
+pub(crate) use self::shares::{Key, Secret, Share};
 
 /// A dealer's share is overdue after this long. A stall can take 3.2 s of it, and an idle world 1.6 s.
 const PATIENCE_MS: u64 = 5_000;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::shares::{Key, Share};
 use super::{Purpose, Stamp};
-use crate::record::{Kind, Record, key, pack};
+use crate::envelope::pack;
+use crate::record::{Kind, Record, key};
 use crate::replica::Replica;
 
 /// All but one of the dealers can foresee a draw, and any two can hold it up. Journal 6500 has the chances.

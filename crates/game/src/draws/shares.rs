@@ -11,7 +11,7 @@ use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
 use blst::{MultiPoint, blst_fp12, blst_p2_affine};
 use serde::{Deserialize, Serialize};
 
-use crate::record::pack;
+use crate::envelope::pack;
 
 const SHARE_SUITE: &[u8] = b"MURMURATION_DRAW_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"MURMURATION_DEALER_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";

@@ -11,6 +11,7 @@ mod link;
 mod patching;
 mod reading;
 mod stuck;
+mod trouble;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,19 +22,22 @@ use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
 use self::feed::{Feed, OTHER_HISTORY};
+use self::stuck::Stuck;
+use crate::draws::Dealer;
+use crate::game::Game;
+use crate::library::{Library, Load};
+use crate::news::FAILED;
+use crate::player::{Sender, UNNUMBERED};
+use crate::prediction::{OWN_STEPS, Prediction};
+use crate::replica::{Note, Replica};
+use crate::screen::{Batch, Desk, Opening, Part};
+use crate::snapshot::Clock;
+use crate::{GameError, News, Outcome, View, Wait, lock};
+
 pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
 pub(crate) use self::stuck::Rescue;
-use self::stuck::Stuck;
-use crate::draws::Dealer;
-use crate::game::{Clock, Game};
-use crate::library::{Library, Load};
-use crate::player::{Sender, UNNUMBERED};
-use crate::prediction::{OWN_STEPS, Prediction};
-use crate::replica::{FAILED, Note, Replica};
-use crate::screen::{Batch, Desk, Opening, Part};
-use crate::{GameError, News, Outcome, View, Wait, lock};
 
 /// A batch ends at about so many pieces of news and views.
 const BATCH_PARTS: usize = 1024;

@@ -8,11 +8,11 @@ use murmuration_module::ModuleId;
 
 use super::stuck::{Cause, UNCOVERED};
 use super::{Engine, Held, Link, Mode};
-use crate::activation::{Base, Terms};
 use crate::game::{Game, topics_of};
 use crate::library::Halt;
 use crate::player::UNNUMBERED;
 use crate::replica::{Note, Stage};
+use crate::terms::{Base, Terms};
 use crate::{MoveId, News, Outcome};
 
 const NOT_STUCK: &str = "this game is not stuck, so activate without `rescue`";

@@ -9,45 +9,16 @@ use murmuration_module::ModuleId;
 
 use super::stuck::Cause;
 use super::{Engine, Held, Input, Link, Mode, Start};
-use crate::game::{Clock, Game, Progress};
+use crate::engine::trouble::{Trouble, stage};
+use crate::game::{Game, Progress};
 use crate::library::Halt;
-use crate::replica::Stage;
+use crate::snapshot::Clock;
 use crate::{GameError, News, Wait, inherit, lock, millis};
 
 /// A module that takes longer to come may never, so the game then looks ahead for the owner's word.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 const NO_MODULE: &str = "this world names no module of rules, so its owner must activate one";
-
-pub(super) enum Trouble {
-    Halt(Halt),
-    Ended(GameError),
-}
-
-impl From<Halt> for Trouble {
-    fn from(halt: Halt) -> Self {
-        Self::Halt(halt)
-    }
-}
-
-impl From<GameError> for Trouble {
-    fn from(error: GameError) -> Self {
-        Self::Ended(error)
-    }
-}
-
-/// The engine's [`Stage`], beside borrows of its other fields.
-macro_rules! stage {
-    ($engine:ident) => {
-        &mut Stage {
-            world: &$engine.desk.player.world,
-            topic: $engine.topic.as_ref(),
-            library: &mut $engine.library,
-            notes: &mut $engine.notes,
-        }
-    };
-}
-pub(super) use stage;
 
 impl Engine {
     /// Runs about one rule. Returns false if there was nothing to do.

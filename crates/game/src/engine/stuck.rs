@@ -10,13 +10,13 @@ use murmuration_chain::types::Position;
 use murmuration_client::Delivery;
 use murmuration_module::ModuleId;
 
-use super::reading::{Trouble, stage};
 use super::{Dispute, Engine, Held, Link, Mode, Start};
-use crate::activation::{Base, Terms};
+use crate::engine::trouble::{Trouble, stage};
 use crate::envelope::{Body, unwrap};
 use crate::game::Game;
 use crate::library::Halt;
 use crate::replica::Stage;
+use crate::terms::{Base, Terms};
 use crate::{GameError, Wait};
 
 pub(super) const UNCOVERED: &str = "moves have been made since the stored game's last snapshot, and native rules \

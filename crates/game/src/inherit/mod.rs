@@ -12,9 +12,9 @@ use murmuration_module::Manifest;
 use serde::Deserialize;
 
 use self::plain::{Plain, plain};
-use crate::game::{Clock, sections_of};
 use crate::record::{Player, Standing};
 use crate::replica::Replica;
+use crate::snapshot::{Clock, sections_of};
 use crate::timers::{Timer, TimerId};
 use crate::turns::{Outcomes, Runs, Turns};
 

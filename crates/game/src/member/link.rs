@@ -23,12 +23,11 @@ use super::{Shared, TICK, repair};
 use crate::engine::{Dispute, Input, Link, Rival, Start};
 use crate::envelope::{Body, Turn, wrap};
 use crate::game::{FAR_BEHIND, Game, offer_of};
+use crate::member::saver::ASK_AGAIN;
 use crate::prediction::Shown;
 use crate::replica::{Note, Replica, Stage};
 use crate::{GameError, News, Opening, Wait, lock};
 
-/// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
-pub(super) const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// The least pause after a call that failed: one round of a usual world.
 const RETRY: Duration = Duration::from_millis(100);
 /// How often a game looks for bans to pass on.
@@ -465,7 +464,7 @@ impl Link for Member {
 
     fn dealers_seed(&self) -> Option<[u8; 32]> {
         let own = (self.node.commitment_secret(), self.node.world_name());
-        Some(blake3::derive_key("murmuration dealer", &crate::record::pack(&own)))
+        Some(blake3::derive_key("murmuration dealer", &crate::envelope::pack(&own)))
     }
 
     fn members(&self) -> usize {

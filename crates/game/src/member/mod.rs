@@ -1,5 +1,6 @@
 //! A game on a member. Its engine has a thread of its own, so neither the screen nor a vote waits for a rule.
 
+mod activation;
 mod link;
 mod onlooker;
 mod repair;
@@ -18,17 +19,18 @@ use futures_util::FutureExt;
 use murmuration::{Delivery, Gap, HAS_GAME, Node, Position, Stopped, Topic};
 use murmuration_module::Module;
 
+pub use self::activation::Activation;
 use self::link::Member;
 use self::onlooker::Showing;
 pub use self::onlooker::{Onlooker, Sight};
 pub(crate) use self::repair::Restarts;
-pub use self::session::{Activation, JsonSession};
+pub use self::session::JsonSession;
 pub(crate) use self::signal::Signal;
-use crate::activation::Terms;
 use crate::engine::{Engine, Manner, Order};
 use crate::game::Game;
 use crate::outbox::Outbox;
 use crate::screen::Desk;
+use crate::terms::Terms;
 use crate::{GameError, Opening, lock};
 
 /// A game that is behind leaves a batch this often: twice in a frame at 60 Hz.

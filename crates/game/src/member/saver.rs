@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -128,7 +129,7 @@ pub(super) async fn keep_sealed(node: Node, folder: impl AsRef<Path>, own: Game)
     let sealed = loop {
         match node.read_snapshot(position).await.ok()? {
             Some(sealed) => break sealed,
-            None => super::signal::Delay::new(super::link::ASK_AGAIN).await,
+            None => super::signal::Delay::new(ASK_AGAIN).await,
         }
     };
     let kept = keep(folder.as_ref(), sealed.position, "sealed", &sealed.bytes);
@@ -153,3 +154,6 @@ pub(super) async fn keep_sealed(node: Node, folder: impl AsRef<Path>, own: Game)
     tracing::error!("{words}");
     Some(News::Waiting(Wait::Desync, words))
 }
+
+/// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
+pub(super) const ASK_AGAIN: Duration = Duration::from_secs(1);

@@ -12,6 +12,7 @@ use murmuration_module::{Prepared, State};
 
 use super::{Restarts, Shared, Showing};
 use crate::engine::Order;
+use crate::member::activation::Activation;
 use crate::outbox::Outbox;
 use crate::player::Player;
 use crate::prediction::FRAME_STEPS;
@@ -20,15 +21,6 @@ use crate::{Cursor, GameError, MoveId, News, Notice, Opening, View, lock, millis
 
 /// A module's deepest calls need 2 MiB.
 const STACK_BYTES: usize = 8 << 20;
-
-/// What the owner activates.
-#[derive(Clone, Debug, Default)]
-pub struct Activation {
-    /// The module's file.
-    pub module: Bytes,
-    /// For a game that is stuck. The module takes effect where it stuck, and every game plays all later moves on it.
-    pub rescue: bool,
-}
 
 /// One player's copy of a game, whose rules run on a thread of their own.
 ///

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Commitment, MAX_WAITING, Outbox, Past, Waiting};
+use super::{Commitment, Outbox, Past, Waiting};
 use crate::Outcome;
 use crate::envelope::Body;
+use crate::error::MAX_WAITING;
 use crate::turns::LAP;
 
 const PREFIXES: [&[u8]; 2] = [b"murmuration outbox 2\n", b"murmuration outbox 1\n"];

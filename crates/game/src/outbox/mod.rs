@@ -22,7 +22,6 @@ use crate::envelope::{Body, Turn, wrap};
 use crate::turns::{Fate, LAP, Turns, lap_past};
 use crate::{GameError, MoveId, News, Outcome};
 
-pub(crate) const MAX_WAITING: usize = 65_536;
 const NO_NUMBERS: &str = "this key has used up its moves' numbers; play with a new key";
 
 pub(crate) struct Waiting {

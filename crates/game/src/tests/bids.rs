@@ -209,9 +209,9 @@ fn the_records_bytes_are_pinned() {
 /// A key shows a proof that an earlier release made, beside a certificate of this date. Returns whether it has that account.
 fn shows_undated_proof(game: &mut Device, date: u64) -> bool {
     let (world, player) = (game.player.world.clone(), PeerId([1; 32]));
-    let signature = OWNER.sign(&crate::record::pack(&("account", world.id(), player, "ann")));
+    let signature = OWNER.sign(&crate::envelope::pack(&("account", world.id(), player, "ann")));
     let proof: AccountProof =
-        postcard::from_bytes(&crate::record::pack(&("ann", signature))).unwrap();
+        postcard::from_bytes(&crate::envelope::pack(&("ann", signature))).unwrap();
     let certificate = Certificate::sign(&world, &OWNER, player, Date(date), STEP);
     game.apply(player, 0, wrap(Turn::ANY, &Body::Account(proof.into(), Some(certificate.into()))));
     game.record().account(player) == "ann"

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::sim::Town;
 use super::*;
-use crate::activation::Terms;
+use crate::terms::Terms;
 use crate::{Opening, Outcome, Wait};
 
 /// Its move adds so much, and its state says which rules have migrated it.
