@@ -29,7 +29,7 @@ fn the_tally_catches_missing_repeated_and_forged_deliveries() {
     let published = hosts[0].record.accepted[0];
     hosts[0].record.deliver(published, 0);
     hosts[0].record.deliver(u32::MAX, 0);
-    hosts[1].record = tally::Record::new(stage.calls.len());
+    hosts[1].record = record::Record::new(stage.calls.len());
     let figures = tally::figures(&stage, &hosts);
     assert_eq!((&figures["duplicates"], &figures["forged"]), (&json!(1), &json!(1)));
     assert_eq!(figures["never_delivered"], hosts[0].record.accepted.len());
