@@ -884,3 +884,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
 - [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
+- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay

@@ -1,5 +1,5 @@
 //! The core is layered: a file names only its own folder and lower levels, and no files form a cycle.
-//! The chain's crate, which is below it, and the lab are held to the same.
+//! The chain's crate, which is below it, and the lab are held to the same. Every other crate is held to having no cycle.
 //!
 //! Comments and unit tests are not read, since neither makes one part of the protocol depend on
 //! another.
@@ -59,6 +59,10 @@ const LAB: Levels = &[
     &["suite", "main"],
 ];
 
+/// The only files that may form a cycle, by the start of their path. A state's fields, its tables and their JSON call each
+/// other, as do a module's rules and its entry points. A change to either crate also changes Skyreach's committed module.
+const KNOTS: &[&str] = &["crates/rules/", "examples/skyreach/"];
+
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.
 type Sources = BTreeMap<String, String>;
 
@@ -78,13 +82,16 @@ fn read_sources(dir: &Path, module: &str, sources: &mut Sources) {
     }
 }
 
-/// The text without its comments and its inline test modules, which rustfmt closes in column one.
+/// The text without its comments and its inline tests, which rustfmt closes in column one.
 fn shipped_code(text: &str) -> String {
     let mut lines = text.lines().map(|line| line.split("//").next().unwrap()).peekable();
     let mut code = Vec::new();
     while let Some(line) = lines.next() {
         let opens_module = |next: &&str| next.contains("mod ") && next.ends_with('{');
-        if line == "#[cfg(test)]" && lines.peek().is_some_and(opens_module) {
+        let opens_test = |next: &&str| next.ends_with("test]");
+        if line == "#[cfg(test)]"
+            && lines.peek().is_some_and(|it| opens_module(it) || opens_test(it))
+        {
             lines.find(|&line| line == "}");
         } else {
             code.push(line);
@@ -136,7 +143,8 @@ fn paths_in(mut code: &str) -> Vec<Vec<&str>> {
     paths
 }
 
-/// The module that defines what `path` names in `module`, following all exports but the root's.
+/// The module that defines what `path` names in `module`, following exports.
+/// The root's are not followed where levels are checked, since its code is left out there.
 fn resolve(sources: &Sources, module: &str, path: &[&str]) -> String {
     let Some((&name, rest)) = path.split_first() else { return module.to_owned() };
     let inner = child(module, name);
@@ -145,7 +153,6 @@ fn resolve(sources: &Sources, module: &str, path: &[&str]) -> String {
         "super" => resolve(sources, parent(module), rest),
         "self" => resolve(sources, module, rest),
         _ if sources.contains_key(&inner) => resolve(sources, &inner, rest),
-        _ if module.is_empty() => String::new(),
         _ => {
             let uses = sources[module].split(';').filter_map(|item| item.split_once("use "));
             let mut paths = uses.flat_map(|(_, path)| paths_in(path));
@@ -187,12 +194,12 @@ fn level(levels: Levels, module: &str) -> usize {
     listed.unwrap_or(levels.len())
 }
 
-/// Whether imports within one folder lead from `from` to `to`. Any other cycle breaks the levels.
+/// Whether imports lead from `from` to `to`.
 fn leads_to(imports: &Imports, from: &str, to: &str) -> bool {
     let (mut seen, mut next) = (BTreeSet::new(), vec![from]);
     while let Some(module) = next.pop() {
         if seen.insert(module) {
-            let own = imports.iter().filter(|(a, b)| a == module && folder(b) == folder(from));
+            let own = imports.iter().filter(|(importer, _)| importer == module);
             next.extend(own.map(|(_, target)| target.as_str()));
         }
     }
@@ -212,7 +219,9 @@ fn any_but_the_root(module: &str) -> bool {
 }
 
 fn faults(levels: Levels, sources: &Sources, is_spread: fn(&str) -> bool) -> Vec<String> {
-    let all = imports(sources, is_spread);
+    let mut sources = sources.clone();
+    sources.insert(String::new(), String::new());
+    let all = imports(&sources, is_spread);
     let describe =
         |it @ (from, to): &_| fault(levels, &all, it).map(|why| format!("{from} -> {to}: {why}"));
     all.iter().filter_map(describe).collect()
@@ -240,6 +249,44 @@ fn only_listed_modules_of_the_protocol_form_a_cycle_with_their_own_files() {
         ["peer", "council/exchange", "members/membership", "restart", "spread", "sync/catchup"]
             .contains(&it)
     });
+}
+
+/// The imports that are part of a cycle. A file may name the modules that it is inside, whose types it can extend.
+fn cycles(sources: &Sources) -> Vec<String> {
+    let mut all = imports(sources, any_but_the_root);
+    all.retain(|(from, to)| !from.starts_with(&format!("{to}/")));
+    let in_a_cycle = all.iter().filter(|(from, to)| leads_to(&all, to, from));
+    in_a_cycle.map(|(from, to)| format!("{from} -> {to}")).collect()
+}
+
+#[test]
+fn no_crate_has_a_cycle() {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut folders = vec!["bindings/browser/wasm".to_owned()];
+    for group in ["crates", "examples", "bench"] {
+        let names = fs::read_dir(repository.join(group)).unwrap().map(|it| it.unwrap().file_name());
+        folders.extend(names.map(|name| format!("{group}/{}/src", name.display())));
+    }
+    folders.retain(|it| {
+        repository.join(it).is_dir() && !KNOTS.iter().any(|knot| it.starts_with(knot))
+    });
+    assert!(folders.len() > 10, "only {folders:?} were found");
+    for folder in folders {
+        let mut sources = Sources::from([Default::default()]);
+        read_sources(&repository.join(&folder), "", &mut sources);
+        assert_eq!(
+            cycles(&sources),
+            [""; 0],
+            "in {folder}; move what these files share into one of its own"
+        );
+    }
+}
+
+#[test]
+fn a_cycle_through_the_roots_exports_is_found() {
+    let files = [("", "pub use a::A;"), ("a", "use crate::b::B;"), ("b", "use crate::A;")];
+    let sources = files.map(|(name, code)| (name.into(), code.into())).into();
+    assert_eq!(cycles(&sources), ["a -> b", "b -> a"]);
 }
 
 #[test]
