@@ -42,3 +42,8 @@ The list cannot be emptied again. That would let any holder of a ticket outvote 
 ## Stored data
 
 The last naming, with its signature, follows the tempo in the ledger's bytes, and only once there is one. So no world's chain changes until its owner names voters. A world of version 2 refuses a naming, and takes it once it has moved on.
+
+## What was run
+
+Five simulated peers took random namings, kills and power cuts for 40 steps, on 200 seeds. Each run ended in one world in which just the named voted. `long_search_of_namings_under_kills` has 196 of those. No simulated voter lied during a handover.
+Three real daemons move the vote from one to another while the third plays.

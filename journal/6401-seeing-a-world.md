@@ -43,3 +43,4 @@ The page browses the state through `/v1/entries`, which gives values as text. Pa
 - **Bevy.** `Session` has been `Send` and `Sync` since its rules moved to a thread of their own. An assertion that is checked at compile time keeps it so, and the gate builds no Bevy.
 - **Godot.** Debian has 3.2 only. The example is a node of GDScript over the HTTP API, so it needs no native library for each platform.
 - **npm** installs a git URL only from the repository's root. The root's `package.json` builds `bindings/node` and copies the result. It has no `type` and no `exports`, since either would change how Node.js reads every other script in the repository.
+  One install through Cargo took 5 minutes on a busy machine, unoptimised. It showed that the package failed under `node -e`, which sets a `__filename` that is no path. The gate's install reuses the native library that it has built.
