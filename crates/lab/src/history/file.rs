@@ -188,9 +188,14 @@ impl History {
         let end = start + page.len() as u32;
         let mut runs = self.streams.iter().flat_map(Stream::runs);
         machines > KEEPERS
-            && page_number(&page[0]).is_some_and(|page| (page + machine) % machines >= KEEPERS)
+            && page_number(&page[0]).is_some_and(|page| !is_keeper(page, machine, machines))
             && runs.any(|run| run.first <= start && end < run.events().end)
     }
+}
+
+/// A page's keepers are evenly spaced, since a fault often strikes machines with consecutive numbers.
+fn is_keeper(page: u32, machine: u32, machines: u32) -> bool {
+    (0..KEEPERS).any(|it| (page + machine) % machines == it * machines / KEEPERS)
 }
 
 fn page_number(event: &Seen) -> Option<u32> {

@@ -451,6 +451,12 @@ fn the_calls_of_a_lost_machine_are_not_taken_for_inventions() {
     );
 }
 
+#[test]
+fn every_page_outlasts_the_loss_of_three_machines_in_a_row() {
+    let report = judge(&through_files(&busy_trial(), 3..8), &Scope::default());
+    assert!(report.breaches.counts.keys().eq(&[NoProgress]), "{report}");
+}
+
 /// A perfect run on the reference workload, delivered in one shared block a round.
 fn in_blocks(peers: u32, seconds: f64, machine: u32, machines: u32) -> History {
     let mut scenario = Scenario { peers, seconds, ..Scenario::default() };
