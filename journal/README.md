@@ -888,3 +888,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
 - [6301](6301-the-slowest-calls-of-a-small-world.md) The slowest calls of a small world: two copies for every seat, collecting by turns, and the costs beside whole periods
 - [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
+- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
