@@ -885,3 +885,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
 - [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
+- [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
+- [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine

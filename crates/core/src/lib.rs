@@ -44,7 +44,7 @@
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
 //! **Every member delivers.** A certificate of precommits is the round's *proof*. So are the first prevotes of
-//! nine tenths of the seats, if all back one set and a quorum hold it (`council/exchange/race.rs`).
+//! about seven eighths of the seats, if all back one set and a quorum hold it (`council/exchange/race.rs`).
 //!
 //! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
 //!    of its set (`gossip/repair.rs`), and pass the proof on (`spread/proofs.rs`).

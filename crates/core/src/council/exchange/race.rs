@@ -10,7 +10,7 @@
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
 //! Only the last can lose time, and it ends with the first round that does. Only the second is more work than two
-//! votes, so a crowded world takes the first in its place. Journals 5001 and 6100 have the runs.
+//! votes, so a crowded world takes the first in its place. Journals 5001 and 6101 have the runs.
 
 use std::cmp::Ordering;
 use std::time::Duration;
