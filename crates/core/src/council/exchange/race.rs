@@ -110,8 +110,8 @@ impl Count {
             return None;
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
-        let patience = (record.lag + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
-        let deadline = (record.probation == 0 && !self.certified).then(|| net.now + patience);
+        let patience = (record.lag.max(net.round) + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
+        let deadline = (record.missed.count_ones() <= MISSED_OF_EIGHT && !self.certified).then(|| net.now + patience);
         let begun = Race { began: net.now, has_backers: false, deadline, is_over: false };
         let race = self.race.get_or_insert(begun);
         if backers >= thresholds.fast_quorum() && !std::mem::replace(&mut race.has_backers, true) {
