@@ -888,4 +888,6 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
 - [6301](6301-the-slowest-calls-of-a-small-world.md) The slowest calls of a small world: two copies for every seat, collecting by turns, and the costs beside whole periods
 - [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
+- [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
+- [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
