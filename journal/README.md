@@ -891,3 +891,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
 - [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
+- [6000](6000-two-shifts-of-hubs.md) Two shifts of hubs take the rounds in turn, and idle machines need no slow start
+- [6001](6001-where-the-time-goes-among-10000.md) Where the time goes among 10,000 peers, beside its floor

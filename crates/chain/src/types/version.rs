@@ -13,7 +13,8 @@ impl LedgerVersion {
     pub const V1: Self = Self(1);
     /// In it no one clock can move the world's date by over a day.
     pub const V2: Self = Self(2);
-    /// In it the round that seals a ban is that ban's last, even if it is void there. Large councils have more feeders.
+    /// In it the round that seals a ban is that ban's last, even if it is void there. Large councils have more feeders,
+    /// and large worlds two shifts of hubs.
     pub const V3: Self = Self(3);
     /// The last that this release knows. New worlds are founded in it.
     pub const NEWEST: Self = Self::V3;
