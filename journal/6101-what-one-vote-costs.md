@@ -1,6 +1,6 @@
 # 6101. What one vote costs
 
-**The problem.** With one vote, 240 simulated peers on one machine had a p99 of about 1,900 ms, where two votes had given 1,000. [5200](5200-the-interval-follows-the-processor.md#with-one-vote-240-peers-is-slow-again) blamed the race between the two. Hubs and real seats are also short of processor time.
+**The problem.** With one vote, 240 simulated peers on one machine had a p99 of about 1,900 ms, where two votes had given 1,000. [5200](5200-the-interval-follows-the-processor.md#with-one-vote-240-peers-are-slow-again) blamed the race between the two. Hubs and real seats are also short of processor time.
 
 ## The race was not the cause
 
