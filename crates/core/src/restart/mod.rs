@@ -23,7 +23,7 @@ use crate::net::Net;
 use crate::replica::Replica;
 use crate::store::record::{NoteKind, Record, Votes};
 use crate::types::codec::{pack, prefix};
-use crate::types::{Round, Time};
+use crate::types::{HistoryId, Round, Time};
 use crate::vote::Memory;
 
 pub(crate) struct Restart {
@@ -38,6 +38,8 @@ pub(crate) struct Restart {
     abdication: Option<Abdication>,
     /// It has been shown its own word that a council ended in another round than in this history.
     has_two_ends: bool,
+    /// The latest of the owner's namings of voters that it has been shown: its history and its revision.
+    shown_naming: (HistoryId, u32),
     /// When it next calls the seats of small councils that have ended.
     next_council_call: Time,
     resealed: Resealed,
@@ -70,6 +72,7 @@ impl Restart {
             next_own_proof: now,
             abdication: None,
             has_two_ends: false,
+            shown_naming: (HistoryId(0), 0),
             next_council_call: now,
             resealed: Resealed::default(),
             never_ran,

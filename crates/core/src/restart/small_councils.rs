@@ -96,10 +96,15 @@ impl Restart {
     /// Shows a seat its own word that the council in which it sits has ended, if there is one. A former member
     /// that sits in a council which this history lacks is shown any of its words, since it may have ended that one anew.
     pub fn on_sitting(cx: &mut Context, ledger: &Ledger, from: PeerId, council: CouncilName) {
-        if let Some(word) = ledger.small_councils.abdication(council, from)
+        let word = ledger.small_councils.abdication(council, from);
+        // A host that was restarted just as it was replaced has signed none.
+        let naming =
+            || ledger.voters().naming.filter(|_| ledger.small_councils.sitting() != Some(council));
+        if let Some(answer) = (word.map(|it| Message::Abdication(Box::new(it))))
+            .or_else(|| naming().map(|it| Message::Naming(Box::new(it))))
             && cx.rate_limits.replies.covers(cx.net.now, from, REPLY_COST)
         {
-            cx.net.send_message(from, None, Message::Abdication(Box::new(word)));
+            cx.net.send_message(from, None, answer);
         }
         if ledger.roster.find(from).is_none()
             && !cx.is_stalled()

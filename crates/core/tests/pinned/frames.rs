@@ -148,7 +148,8 @@ fn of_leaps() -> Vec<Message> {
 
 fn of_the_list() -> Vec<Message> {
     let profile = postcard::from_bytes(&[2, 7, 8, 9, 0, 1, 0, 3, 1, 2, 1, 4, 6]).unwrap();
-    vec![Message::AskProfile, Message::Profile(profile)]
+    let naming = postcard::from_bytes(&[&[0, 1, 2, 3][..], &[7; 64]].concat()).unwrap();
+    vec![Message::AskProfile, Message::Profile(profile), Message::Naming(naming)]
 }
 
 fn packed_by_hand() -> Vec<Frame<'static>> {

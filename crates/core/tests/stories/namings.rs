@@ -2,7 +2,7 @@
 
 use murmuration_core::wire::{Change, Line};
 use murmuration_core::{
-    Cause, LedgerVersion, MAX_NAMED_VOTERS, Naming, OwnerCommand, PeerId, Phase, Rejected,
+    Cause, LedgerVersion, MAX_NAMED_VOTERS, Naming, OwnerCommand, Peer, PeerId, Phase, Rejected,
 };
 
 use crate::owner::{OWNER, begin_recovery, enact};
@@ -68,7 +68,7 @@ fn the_vote_moves_to_another_server_while_a_guest_plays_and_the_first_can_then_b
     }
     assert_eq!(seats(&mut village, 2), [1]);
     assert!(village.accepts(0, "as a guest") && village.accepts(1, "as the host"));
-    let is_proved = |it: &murmuration_core::Peer| {
+    let is_proved = |it: &Peer| {
         let trusteeship = &it.ledger().unwrap().trusteeship;
         let sitting = trusteeship.sitting().unwrap();
         trusteeship.seated_by().is_some()
@@ -204,18 +204,50 @@ fn a_former_host_whose_disk_is_from_before_the_handover_does_not_go_on_alone() {
 }
 
 #[test]
+fn nor_does_one_that_never_signed_the_end_of_its_council_and_cannot_catch_up() {
+    let mut village = hosted(&[0], 3);
+    let backup = village.houses[0].disk.clone();
+    name(&mut village, 0, &[1]).unwrap();
+    while !seats(&mut village, 0).contains(&1) {
+        village.run(0.001);
+    }
+    village.cut_power(0);
+    village.start(0, 2);
+    while seats(&mut village, 2) != [1] {
+        village.run(0.1);
+    }
+    village.swap_disk(0, backup);
+    village.run(5.0);
+    let owes = |it: &Peer| it.ledger().unwrap().small_councils.owed_by(identity(0).id()).is_some();
+    assert!(village.with(2, |peer, _| owes(peer)) && village.accepts(2, "after the handover"));
+    let kept = crate::steps::pass_checkpoint(&mut village, 2).round + 1;
+    village.houses[1..].iter_mut().for_each(|it| it.retains_from = kept);
+    village.start(0, 2);
+    village.run(40.0);
+    let is_accepted = village.accepts(0, "alone");
+    village.run(1.0);
+    assert_eq!(is_accepted, village.story(2).contains(&"alone".into()), "two worlds go on");
+}
+
+#[test]
 fn a_lying_guest_cannot_keep_the_new_host_holding_after_a_restart() {
-    use murmuration_core::wire::Frame;
+    use murmuration_core::wire::{Frame, Message};
     let mut village = hosted(&[0], 3);
     name(&mut village, 0, &[1]).unwrap();
     village.run(30.0);
+    let present = village.with(2, |peer, _| peer.voters().naming.unwrap());
+    let namings = [present, signed(&mut village, 2, 2, &[2])];
     village.cut_power(1);
     village.forger = Some(Box::new(|from, _, frame| match frame {
         Frame::Heartbeat(it) if from == 2 => it.head = it.head + 1000,
         _ => {}
     }));
     village.start(1, 0);
-    village.run(60.0);
+    village.run(0.5);
+    for naming in namings {
+        crate::forgery::tell(&mut village, 2, 1, &Frame::Message(Message::Naming(naming.into())));
+    }
+    village.run(59.5);
     assert_eq!(village.with(1, |peer, now| peer.state(now)), (Phase::Live, Cause::Publishing));
 }
 
