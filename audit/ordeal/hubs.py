@@ -11,7 +11,7 @@ from folders import forgetful_blackout, roll_back
 from plants import wrong_answer
 from storms import gale
 from trials import kill_at_receipt, kill_unawares, start_all, steady_world, trial, without
-from world import RECOVERY_S, Stuck, World
+from world import RECOVERY_S, Misfire, Stuck, World
 
 SIZE = 80
 WRITERS = 6
@@ -25,10 +25,10 @@ async def work(w: World, seconds: float) -> dict[Any, Counter[str]]:
     return {it: Counter(it.status.get("totals", {})) - totals for it, totals in before.items()}
 
 
-async def roles(w: World, when: str) -> tuple[list[Any], list[Any]]:
+async def roles(w: World, when: str, seconds: int = 3) -> tuple[list[Any], list[Any]]:
     """Waits until the large world's path is in use, and returns its hubs and its trees' parents."""
-    for _ in range(RECOVERY_S // 3):
-        done = await work(w, 3)
+    for _ in range(RECOVERY_S // seconds):
+        done = await work(w, seconds)
         totals = "admitted_parcels", "drafts_prevoted", "fed_parcels", "fast_rounds"
         hubs, voters, parents, fast = ([it for it in done if done[it][total]] for total in totals)
         # More hubs than twice the square root of the seats would mean that two councils have been seen.
@@ -136,11 +136,45 @@ async def hub_disks(w: World) -> None:
     await roles(w, "at the end")
 
 
+async def catch_hubs_ahead(w: World) -> tuple[list[Any], list[Any]]:
+    """Mutes the hubs until that falls between a round's votes and its proof. Returns them, and the other peers."""
+    for _ in range(40):
+        hubs, _ = await roles(w, "before the hubs go mute", seconds=2)
+        rest, places = without(w.peers, *hubs), w.clients.places
+        await w.block((hubs, rest))
+        await sleep(0.4)
+        if max(places[it.name] for it in hubs) > max(places[it.name] for it in rest):
+            return hubs, rest
+        await w.block()
+    raise Misfire("the hubs never sealed a round by themselves")
+
+
+async def mute_hubs(w: World) -> None:
+    """Only the hubs see a round sealed. The rest are cut in two or reboot, and must then seal the same set alone."""
+    await large_world(w)
+    for reboots in (False, True, False):
+        w.strike("cut", w.peers)
+        hubs, rest = await catch_hubs_ahead(w)
+        if reboots:
+            await w.kill(*rest)
+            w.reboot(*rest)
+            await start_all(w, rest)
+        else:
+            # After a cut of over 40 rounds, seats that are free give the round up.
+            await w.block((hubs, rest), (rest[::2], rest[1::2]), (rest[1::2], rest[::2]))
+            await sleep(12)
+            await w.block((hubs, rest))
+        await w.owe("P29", "the hubs went mute", w.dice.sample(rest, 5))
+        await w.heal()
+        await w.settle("P30", "the hubs were mute")
+
+
 def large_path(f: Facts) -> Iterator[str]:
     yield from direct(f, "P70")
 
 
 trial(cores=6, seconds=330)(hub_faults)
 trial(cores=6, seconds=330)(hub_disks)
+trial(cores=6, seconds=220)(mute_hubs)
 promise(70, "a large world goes back to its hubs and to one vote after every fault")(large_path)
 wrong_answer("P70")

@@ -31,10 +31,10 @@ async def gather_pace(w: World, after: str) -> None:
         raise Stuck
 
 
-async def haste(w: World) -> None:
+async def haste(w: World, count: int = 0) -> None:
     """Each kind of fault strikes three to six peers while their rounds end early. Reboots lose what was not synced."""
     await reboots_lose_writes(w)
-    peers = await steady_world(w, w.dice.randint(3, 6), "--presence", rate=120, snapshot_every=500)
+    peers = await steady_world(w, count or w.dice.randint(3, 6), "--presence", rate=120, snapshot_every=500)
 
     async def blink() -> None:
         """It is too short for an eviction in whole periods, though long enough by the count of early rounds."""
@@ -66,6 +66,11 @@ async def haste(w: World) -> None:
         await fault()
         await gather_pace(w, fault.__name__.replace("_", " "))
         await sleep(w.dice.uniform(0, 4))
+
+
+async def hasty_dozen(w: World) -> None:
+    """The same among twelve, which are enough to take turns at collecting votes."""
+    await haste(w, 12)
 
 
 async def hasty_key_life(w: World) -> None:
@@ -103,6 +108,7 @@ def early_rounds_take_whole_periods(f: Facts, _: list[Row]) -> None:
 
 
 trial(cores=2, seconds=200)(haste)
+trial(cores=6, seconds=200)(hasty_dozen)
 trial(cores=1, seconds=640)(hasty_key_life)
 promise(68, "rounds that end early hurry nothing that is promised in time")(time_is_not_hurried)
 for spoil in (a_blink_evicts, early_rounds_take_whole_periods):
