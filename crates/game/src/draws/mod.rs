@@ -16,21 +16,24 @@ mod shares;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Event, HistoryId, MEMBERS_PREFIX, PeerId, Timestamp, World};
+use murmuration_chain::types::{
+    Event, HistoryId, MEMBERS_PREFIX, Naming, PeerId, Timestamp, World,
+};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::dealer::Dealer;
 use self::panel::Seat;
-pub(crate) use self::shares::{Key, Secret, Share};
+use crate::envelope::pack;
 use crate::library::Halt;
-use crate::record::{Kind, Record, key, pack};
+use crate::record::{Kind, Record, key};
 use crate::replica::{Replica, Stage};
 use crate::timers::Timer;
 
+pub(crate) use self::dealer::Dealer;
+pub(crate) use self::shares::{Key, Secret, Share};
+
 /// A dealer's share is overdue after this long. A stall can take 3.2 s of it, and an idle world 1.6 s.
 const PATIENCE_MS: u64 = 5_000;
-/// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps. A
-/// draw takes a member about 2 ms.
+/// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps.
 const PACE: (u64, u64) = (25, 8);
 /// Stands for the draw of the wishes that are in none.
 const WAITING: u64 = u64::MAX;
@@ -44,6 +47,8 @@ pub(crate) enum Message {
     Application(Key, Share),
     /// A dealer asks for a draw, to show that another has gone.
     Check,
+    /// The stream does not say that the owner has named other voters, so one of those shows it.
+    Voters(Naming),
 }
 
 /// What makes a draw's statement one that nobody has signed before, even after a recovery or a rescue.
@@ -298,6 +303,7 @@ impl Replica {
             Some(Message::Application(key, proof)) => {
                 self.take_application(world, Seat { id, key }, proof)
             }
+            Some(Message::Voters(naming)) => self.take_naming(world, naming),
             Some(Message::Check)
                 if self.record.panel().is_some_and(|it| it.is_dealer(id))
                     && self.record.draws().next().is_none() =>
