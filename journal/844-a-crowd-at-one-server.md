@@ -12,6 +12,15 @@ Its first event came after 5.9 s, where the scenario allows 5. The other seeds f
 There the member that is left has an uplink of 1 Mbit/s, and it alone can send each newcomer the history and every new event. At `b5b0f19`, seed 126 also ended before 73 deliveries had come.
 This was found when the search for a slow join met such a seed. That test now names its seeds, and the late events have their own.
 
-**Not tried.** A server already gives three chunks in four to one peer, so that it can help with the rest.
+**Traced.** The first case passed by chance for a while, and then had 6 hung calls. The founder has 145 links, and its measured rate falls from 400 kB/s to the least, 50. Its heartbeats alone take about that, so it answers no request for 18 s.
+
+| Tried on that seed | Hung calls |
+|---|---|
+| No cut below 1.5 to 4 kB/s for each link | 5 to 23. Sponsors let 35 in a second, and one home line cannot spread such rounds |
+| With no hubs, a sponsor that has over 64 strangers lets 3 to 40 in a second | 2 to 6, and the world still stood for up to 35 s |
+| Both | 1 to 9, and one run had not ended after 150 s |
+| Six a second from 32 strangers on | 2, and the world never stood |
+
+None was kept. **Not tried:** a founder that sheds most of its guests once other members serve, with the last of those.
 
 **Tests.** `known_issue_calls_hang_while_hundreds_of_newcomers_fetch_from_a_lone_seat` in the lab's `fuzz.rs`, and `known_issue_a_join_is_slow_when_a_wave_of_newcomers_has_one_server` and `known_issue_events_are_late_when_a_wave…` in `deadline.rs`.
