@@ -76,8 +76,10 @@ Twice as many liars are hubs, each for half of the rounds. One that spoils round
 | Calm | 549/740 | 415 | 0 |
 | The second shift loses power | 1,330/1,822 | 1,028 | 0 |
 | The second shift lies and swallows votes | 1,310/2,375 | 1,583 | 0 |
+| 2,400 peers, the default council, 500 calls a second: it loses power | 1,355/2,078 | 936 | 0 |
+| The same, and it lies | 1,351/2,956 | 1,575 | 0 |
 
-[`shifts.rs`](../crates/lab/tests/shifts.rs) runs the two faults. No fuzzed world is large enough for shifts, and those faults were not run among thousands.
+[`shifts.rs`](../crates/lab/tests/shifts.rs) runs the two faults among 390. No fuzzed world is large enough for shifts, and no real peers have run them.
 
 ## A proof that split the next draft
 

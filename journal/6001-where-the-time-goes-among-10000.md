@@ -49,6 +49,7 @@ The slowest hundredth of all deliveries waited 142 ms for the round's end and 50
 |---|---|---|---|
 | 3,000 peers with no churn, 15 s, seed 1, which once collapsed | 530/612 | 46% | No storm |
 | 3,000, from 1 to 6 s after a tenth lose power | 585/705 | 47% | 669/772, as `01a52e50` |
+| `hitches`, 2,400 peers, 12 s | 540/683 | 46% | 641/812, as `01a52e50` |
 | 5,000 events a second among 3,000, 12 s | 589/**798** | **56%** | 750, and 50% |
 | `one-continent`, 20 s, three seeds | 339/**406**; 340/**409**; 338/**405** | 45% | 380 |
 
