@@ -8,7 +8,7 @@ use crate::carried::Carried;
 use crate::client_event::{self, ClientEvent, Key, Terms, Void};
 use crate::clients::{Name, name};
 use crate::params::WINDOW;
-use crate::types::{Hash, LedgerVersion, PeerId, Receipt, Refused, all_signed};
+use crate::types::{Hash, LedgerVersion, MEMBERS_PREFIX, PeerId, Receipt, Refused, all_signed};
 
 impl Ledger {
     /// What clients' events are signed for.
@@ -33,6 +33,8 @@ impl Ledger {
         unless(self.version() >= LedgerVersion::V1, Void::Unsupported)?;
         unless(!self.amendment.iter().any(|it| it.settings.clients_read_only), Void::ReadOnly)?;
         unless(self.roster.find(event.client).is_none(), Void::Member)?;
+        let is_reserved = event.post.payload.starts_with(MEMBERS_PREFIX);
+        unless(!is_reserved || self.version() < LedgerVersion::V3, Void::Reserved)?;
         self.gate.admits_client(event.client, event.certificate.map(|it| it.validity))?;
         unless(self.clients.remembers(key, from), Void::Forgotten)?;
         unless(!self.clients.is_spent(event.client, key), Void::Forgotten)?;

@@ -234,6 +234,16 @@ fn a_client_is_held_to_one_publishers_limit_however_many_gateways_it_uses() {
 }
 
 #[test]
+fn from_version_3_no_gateway_can_pass_off_a_clients_event_as_a_members() {
+    for (version, events) in [(LedgerVersion::V2, 2), (LedgerVersion::V3, 1)] {
+        let mut ledger = founded(version, 2);
+        let reserved = carried(&ledger, Key::Fresh(1), b"\xffmembers only");
+        let items = [reserved, carried(&ledger, Key::Fresh(2), b"\xffmember")].concat();
+        assert_eq!(seal(&mut ledger, 0, &items).events().len(), events);
+    }
+}
+
+#[test]
 fn version_0_delivers_no_event_of_a_clients() {
     let mut ledger = founded(LedgerVersion::V0, 2);
     let items = carried(&ledger, Key::Fresh(1), b"a bid");

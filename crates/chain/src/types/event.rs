@@ -13,7 +13,7 @@ use crate::types::units::{Position, Timestamp};
 
 /// The largest payload of one event.
 pub const MAX_PAYLOAD_BYTES: usize = 16 * 1024;
-/// An honest gateway carries no client's event whose payload starts with this. The first byte occurs in no UTF-8 text.
+/// From ledger version 3, a client's event whose payload starts with this is void. The first byte occurs in no UTF-8 text.
 pub const MEMBERS_PREFIX: &[u8] = b"\xffmembers";
 
 /// An event's name and its sort key at once. Written `TIMESTAMP-BROADCASTER-SEQUENCE`.

@@ -182,6 +182,7 @@ impl Publishing {
         }
         cx.notary.spent_us += 2 * params::SIGNATURE_US;
         ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
+        // Before version 3 the ledger would deliver it.
         if event.post.payload.starts_with(crate::types::MEMBERS_PREFIX) {
             return Err(Void::Reserved.into());
         }
