@@ -9,7 +9,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::task::Waker;
 
-use murmuration::forks::Held;
+use murmuration::forks::Locked;
 use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
 
 use super::syncer::Syncer;
@@ -24,7 +24,7 @@ struct OutboxFile {
     /// There is none after a failed write, which may have left half an entry.
     appender: Option<Appender>,
     syncer: Syncer<File>,
-    _lock: (Held, File),
+    _lock: Locked,
 }
 
 struct Appender {
@@ -59,6 +59,7 @@ impl Outbox {
             TryLockError::WouldBlock => GameError::InUse,
             TryLockError::Error(error) => failed(&path)(error),
         })?;
+        let lock = Locked::new(lock);
         File::options()
             .append(true)
             .create(true)
@@ -77,12 +78,7 @@ impl Outbox {
             write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
         }
         let syncer = Syncer::start(waker).map_err(failed(&path))?;
-        outbox.shelf = Some(Box::new(OutboxFile {
-            path,
-            appender: None,
-            syncer,
-            _lock: (Held::new(&lock), lock),
-        }));
+        outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, syncer, _lock: lock }));
         outbox.rewrite()?;
         Ok(outbox)
     }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use crate::disk::secret_file::if_present;
-use crate::forks::Held;
+use crate::forks::Locked;
 use crate::{FileError, StartError};
 
 /// People remove the first when they take it for stale, which the second outlasts.
@@ -18,7 +18,7 @@ const BAD_DESCRIPTOR: i32 = 9;
 
 /// It lasts until it is dropped, or the process dies.
 pub(crate) struct FolderLock {
-    _locks: Vec<(Held, File)>,
+    _locks: Vec<Locked>,
 }
 
 impl FolderLock {
@@ -38,7 +38,7 @@ impl FolderLock {
         for (path, file) in folders.chain(files) {
             let Some(file) = file.map_err(FileError::at(&path))? else { continue };
             match lock(&file) {
-                Ok(()) => locks.push((Held::new(&file), file)),
+                Ok(()) => locks.push(Locked::new(file)),
                 Err(TryLockError::WouldBlock) => {
                     return Err(StartError::DirectoryInUse(folder.to_owned()));
                 }
