@@ -38,7 +38,7 @@ const PACE: (u64, u64) = (25, 8);
 /// Stands for the draw of the wishes that are in none.
 const WAITING: u64 = u64::MAX;
 
-/// An event of the dealers. No honest gateway carries one for a client, whose keys may be free.
+/// An event of the dealers. The ledger delivers none from a client, whose keys may be free.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// For the draw with this serial number, whose statement starts with these bytes.
@@ -61,7 +61,7 @@ enum Stamp {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Purpose {
     Wishes,
-    /// It waits for the whole list, so one honest one keeps it secret.
+    /// It waits for the whole list, and two honest ones of any three keep it secret.
     Lot,
     /// It has its value, and is kept to see who stays silent.
     Done,
@@ -150,7 +150,11 @@ impl Draw {
 
     fn value(&mut self) -> Option<[u8; 32]> {
         (self.given().len() >= shares::needed(self.answers.len())).then(|| self.check())?;
-        shares::value(&Vec::from_iter(self.answers.iter().map(|it| (it.0.key, it.1.share()))))
+        shares::value(&self.shares())
+    }
+
+    fn shares(&self) -> Vec<(Key, Option<Share>)> {
+        self.answers.iter().map(|it| (it.0.key, it.1.share())).collect()
     }
 }
 
@@ -303,7 +307,10 @@ impl Replica {
             Some(Message::Application(key, proof)) => {
                 self.take_application(world, Seat { id, key }, proof)
             }
-            Some(Message::Voters(naming)) => self.take_naming(world, naming),
+            // The owner may have signed a list that was never sealed, which a stranger must not bring in.
+            Some(Message::Voters(naming)) if naming.voters.contains(&id) => {
+                self.take_naming(world, naming)
+            }
             Some(Message::Check)
                 if self.record.panel().is_some_and(|it| it.is_dealer(id))
                     && self.record.draws().next().is_none() =>
@@ -349,7 +356,7 @@ impl Replica {
     fn draw_lot(&mut self, serial: u64, mut draw: Draw) {
         draw.check();
         self.record.0.delete(&draw_key(serial));
-        self.open_election(&pack(&(draw.statement, draw.given())));
+        self.open_election(&pack(&(draw.statement, shares::lot(&draw.shares()))));
     }
 
     /// Fires the wishes of a draw. One that is short of steps keeps its seed in the backlog.

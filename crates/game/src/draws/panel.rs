@@ -121,9 +121,10 @@ impl Panel {
         self.naming.as_ref().map_or(&world.voters, |it| &it.voters)
     }
 
-    /// One that the owner has signed again, since it was not sealed, expires later.
+    /// One that the owner has signed again, since it was not sealed, expires later. A recovery can take revisions back.
     pub fn is_news(&self, naming: &Naming) -> bool {
-        self.naming.iter().all(|it| (it.revision, it.expires) < (naming.revision, naming.expires))
+        let age = |it: &Naming| (it.history, it.revision, it.expires);
+        self.naming.iter().all(|it| age(it) < age(naming))
     }
 
     /// The place that an application would take now.

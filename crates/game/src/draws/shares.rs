@@ -115,6 +115,12 @@ pub(crate) fn value(dealers: &[(Key, Option<Share>)]) -> Option<[u8; 32]> {
     Some(blake3::derive_key("murmuration value of shares", &product.final_exp().to_bendian()))
 }
 
+/// What the true shares of a whole list make. Each three give their value, so that one who keeps silent has no choice of lots.
+/// Three who have no value give their shares, so that silence never takes an honest secret out of the lot.
+pub(crate) fn lot(list: &[(Key, Option<Share>)]) -> Vec<Vec<u8>> {
+    list.chunks(3).map(|three| value(three).map_or_else(|| pack(&three), Vec::from)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -149,6 +155,19 @@ mod tests {
                 (0..one).for_each(|it| assert_eq!(value_without(&given, &[one, it]), None));
             }
         }
+    }
+
+    #[test]
+    fn a_lot_is_the_same_without_one_of_each_three_and_keeps_a_lone_share() {
+        let lot_without = |message: &[u8], silent: &[usize]| {
+            let given = signed(1..=12, message).into_iter().enumerate();
+            lot(&Vec::from_iter(
+                given.map(|(at, it)| (it.0, (!silent.contains(&at)).then_some(it.1))),
+            ))
+        };
+        assert_eq!(lot_without(b"x", &[0, 4, 8, 9]), lot_without(b"x", &[]));
+        let others = Vec::from_iter(1..12);
+        assert_ne!(lot_without(b"x", &others), lot_without(b"y", &others));
     }
 
     #[test]

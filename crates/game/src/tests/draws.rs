@@ -140,6 +140,26 @@ fn a_term_ends_in_an_election_that_delays_no_chest_and_cheaters_who_apply_first_
 }
 
 #[test]
+fn a_dealer_cannot_choose_the_next_lot_by_keeping_silent() {
+    let [heard, silent] = [0, 1].map(|away| {
+        let mut town = town_of(14);
+        open_without(&mut town, 0, 0, &[]);
+        let seated = dealers(&town, 0);
+        let rank = |town: &Town| {
+            let replica = town.peers[seated[0]].screen.view.replica.as_ref().unwrap();
+            replica.record.panel().unwrap().rank(PeerId([1; 32]))
+        };
+        let (before, away) = (rank(&town), &seated[1..][..away]);
+        town.time += Duration::from_secs(300);
+        open_without(&mut town, seated[0], 1, away);
+        (0..55).for_each(|_| round_without(&mut town, away));
+        assert_ne!(rank(&town), before);
+        rank(&town)
+    });
+    assert_eq!(heard, silent);
+}
+
+#[test]
 fn a_lone_dealer_that_comes_back_after_any_time_gives_the_same_loot() {
     let [prompt, late] = [0, 900].map(|rounds| {
         let mut town = town_of(1);
@@ -229,6 +249,24 @@ fn the_dealers_are_the_voters_that_the_owner_has_last_named() {
         (0..15).for_each(|_| town.round());
         assert_eq!(BTreeSet::from_iter(dealers(&town, 1)), [1, 2].into());
     }
+}
+
+#[test]
+fn no_stranger_brings_in_an_unsealed_list_and_none_that_a_recovery_gave_up_outlasts_the_next() {
+    let mut town = Town::new(&CHESTS[0]);
+    town.world.voters = vec![PeerId([1; 32])];
+    (1..=4).for_each(|it| _ = town.join(it));
+    open_without(&mut town, 0, 0, &[]);
+    let mut show = |by: u8, (history, revision), key: u8| {
+        let (named, naming) = Default::default();
+        let history = HistoryId(history);
+        let present = Voters { named, revision, is_handing_over: false, history, time: 0, naming };
+        let naming = Naming::sign(&town.world, &OWNER, &present, &[PeerId([key; 32])]);
+        town.push(PeerId([by; 32]), Message::Voters(naming).encode().into());
+        (0..15).for_each(|_| town.round());
+        dealers(&town, 0)
+    };
+    assert_eq!([show(4, (0, 5), 2), show(2, (0, 5), 2), show(3, (1, 0), 3)], [[0], [1], [2]]);
 }
 
 #[test]
