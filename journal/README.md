@@ -885,3 +885,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
+- [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session

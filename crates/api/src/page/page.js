@@ -89,7 +89,7 @@ function drawHistory(samples) {
   plot("latency", "From publish to accepted", "ms", steps, span, [
     ["mean", ifAccepted((step) => step.rise("accepted_total_ms") / step.rise("accepted"))],
     ["slowest", ifAccepted((step) => step.accepted_slowest_ms)],
-  ], "Nothing was published through this peer");
+  ], "Nothing was published through this API");
   plot("bandwidth", "Bandwidth", "kbit/s", steps, span, [
     ["up", (step) => step.rate("bytes_sent") / 125],
     ["down", (step) => step.rate("bytes_received") / 125],
