@@ -7,7 +7,7 @@ Every constant that is a number of rounds was read with its uses, in all crates 
 
 ## What now counts periods
 
-Each has a test. The figures are simulated.
+Each has a test, and the figures are simulated or follow from the counts. The tests of the suspension, the trustees and the epoch were not run without their cures, and that of the short cut also passes without its own.
 
 | What | With early ends it was | Now |
 |---|---|---|

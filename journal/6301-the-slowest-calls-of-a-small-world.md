@@ -56,3 +56,12 @@ A busy world still pays for each round with two checks of a signature: 8 friends
 - **30 on a LAN** has 43 for 35. Its median of 28 is 2 ms for the end, 7 for the parcels, four checks of 1.4, four hops, three syncs and the waits for a core that a game shares. Collectors that sent unchecked sums would save 3 ms. Only one vote would save 8, and up to nine seats have no fast quorum.
 - **100 friends** have 359 for 330, on one seed, down from 433 through one vote. Up to 132 ms of that is the wait for a whole period, and 200 are the draft and the vote through hubs. Early ends would have to reach the hubs' cutoff.
 - **4 and 8 friends** are within 5 ms of 150 either way. A call needs one path for all to hear of its end, one for the last parcel and two for the votes. Fixed slots would save half of the first, at 80 rounds a second.
+- **A lone voter's guests,** 40 ms away through a delaying proxy, had a median of 81 ms on real daemons where `01a52e50` had 172, and a p99 of 178 for 241. On loopback they had 22 and 59. The machine was very busy. One round trip and 25 ms is out of reach there, since a guest's call takes three paths.
+
+Eight real friends were run only while the machine had four times as much work as cores, and had a p99 of 358 and 369. Not measured: them on quiet cores, 20 members on loopback since the turns, and a move in each language or in a page.
+The story of slow lines also passes without helpers, so no test guards those alone.
+
+## The fuzzer
+
+At `5c63534a` it ran 2,037 fresh seeds of every family, with up to 48 peers. None broke a promise. Twenty missed a deadline, and four were given up after 60 s of a busy machine. Of those only 1630708 was compared, and `01a52e50` is as late there.
+Two were stuck. In 5630801 a newcomer reaches no contact, as at `01a52e50`, which also leaves the same newcomer out in 5630210. In 630905 seven newcomers that lose power again and again end up with each other for contacts, and wait for most of those. That seed recovers at `01a52e50` and is stuck at `41acd9d8`.

@@ -16,4 +16,11 @@ A record is terse only if its round went the usual way, and is otherwise written
 **The format** is 11, and a log takes it with the first block that ends early. Such a world has ledger version 3, so no earlier release could follow it. Every other log keeps its bytes.
 The last segment's header is rewritten for that. A new segment would have been simpler, but would have moved the numbers by which people and tests name segments.
 
-A busy small world still writes more than it did, since most events now have a parcel and a round of their own.
+| A peer's bytes of log for each event of 40, among four real daemons | 5 a second | 20 | 80 | Idle, in bytes a second |
+|---|---|---|---|---|
+| `01a52e50` | 1,081 | 412 | 138 | 334 |
+| Early ends, from 5400 | 1,762 | 884 | 465 | |
+| Terse | 964 | 572 | 355 | 309 |
+
+The first and last rows are one run of 12 s each on a very busy machine, which may have held the tempo down. Idle wake-ups were 43 and 46 a second, and packets the same.
+So a busy small world still writes more than it did, since most events now have a parcel and a round of their own.
