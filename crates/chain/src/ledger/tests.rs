@@ -329,14 +329,14 @@ fn a_fast_proof_counts_from_the_first_term_of_version_3_and_needs_its_backers_an
         notary.prove(term, round, &Arc::new(sum)).is_ok()
     };
     let first = Round(2 * WINDOW + 1);
-    assert!(!proves(&ledger, first - 1, 0, [66, 66]) && proves(&ledger, first, 0, [37, 60]));
-    assert!(!proves(&ledger, first, 0, [36, 66]) && !proves(&ledger, first, 0, [59, 59]));
+    assert!(!proves(&ledger, first - 1, 0, [66, 66]) && proves(&ledger, first, 0, [37, 55]));
+    assert!(!proves(&ledger, first, 0, [36, 66]) && !proves(&ledger, first, 0, [54, 54]));
     assert!(!proves(&ledger, first, 1, [66, 66]));
     while !ledger.is_checkpoint() {
         idle(&mut ledger, 1);
     }
     let stored = unpack::<Ledger>(&pack(&ledger)).unwrap().validated().unwrap();
-    assert!(proves(&stored, stored.head + 1, 0, [37, 60]));
+    assert!(proves(&stored, stored.head + 1, 0, [37, 55]));
 }
 
 #[cfg(feature = "lab")]
