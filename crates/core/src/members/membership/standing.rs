@@ -121,9 +121,10 @@ impl Membership {
         let is_back = |then| {
             self.has_been_live && net.now.since(then) < net.duration(timeouts::APPLY_WHILE_BEHIND)
         };
-        if follows || is_gaining || replica.fell_behind().is_some_and(is_back) {
+        let is_back = replica.fell_behind().is_some_and(is_back);
+        if follows || is_gaining || is_back {
             let head = if follows { ledger.head } else { replica.head_elsewhere() };
-            self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, head);
+            self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, (head, is_back));
         }
         let mut changes = self.accusations(net, ledger, live);
         if live {
