@@ -53,7 +53,7 @@ A holder's release now signs that it holds, which counts as sure, and before att
 ## The searches
 
 Every honest seat may now also restart from a full copy, which signs as blank and has forgotten nothing. The search of progress had assumed that blank seats back nothing, which is how it missed the fault. It now lets seats of any memory back either set.
-The searches of one round were run again, but for that of four attempts, which has no backing. The long ones ran before a holder's release came to say so.
+The searches of one round were run again, but for that of four attempts, which has no backing. All 21 planted bugs that concern fast proofs were caught, and the others were not run again.
 Of the planted bugs, two are new: a backer that signs its release with the memory of its disk is found stuck, and a seat that is sure of backing nothing splits a council. A fast quorum of one less is still found stuck.
 
 ## What stays

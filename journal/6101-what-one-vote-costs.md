@@ -47,6 +47,19 @@ No proof or sum is checked twice, and a collector checks only a complete sum. Wh
 
 The simulator charged 400 µs for a second message, and now charges the measured 27% of a check. That corrects the model, and gains nothing.
 
+## A trial with no race, which is not merged
+
+Commit `20a8e710` has no probation. A hub keeps each certificate back for at least 140 ms, unless three of the last eight rounds have missed their fast proofs. These are real runs of 175 peers for 20 s, in turn, on 32 quiet cores. Every call was accepted, and none missed.
+
+| Seed | `37c69a6f`: p50/p99 (ms), a seat's share of a core | Rounds with a precommit | The trial | Rounds with a precommit |
+|---|---|---|---|---|
+| 61010 | 561/806, 11.1% | 84% | 514/659, 11.1% | 4% |
+| 61011 | 515/646, 11.4% | 5% | 516/660, 11.2% | 5% |
+| 61012 | 542/704, 11.5% | 35% | 522/654, 11.2% | 1% |
+
+So here the race does cost. One miss has hubs race for 128 rounds, and the world then skips rounds to pay for that. The trial was not run under any fault, and liars who are late in two rounds of eight could delay each of those.
+**The next step** is to run it in `hitches`, with a tenth of the seats gone, and in `hubs-lie`. If those suffer, try a probation that begins at a few rounds and grows with each further miss.
+
 ## Not built
 
 | Option | Why not |
