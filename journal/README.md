@@ -884,6 +884,11 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
 - [6601](6601-benchmarks-of-many-commits.md) The benchmarks of the committee with aggregators, from many commits
 - [6800](6800-one-audit.md) One audit: where the first one's trials and checks went
+- [6300](6300-what-still-counted-rounds.md) What still counted rounds where it meant time, and what rightly does
 - [6900](6900-landing-the-hot-path.md) Landing the new hot path: the round in which a clock waited, and early suggestions
 - [6500](6500-random-numbers.md) Random numbers for rules: all but one of five dealers, with no joint key
+- [6301](6301-the-slowest-calls-of-a-small-world.md) The slowest calls of a small world: two copies for every seat, collecting by turns, and the costs beside whole periods
+- [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
+- [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
+- [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
