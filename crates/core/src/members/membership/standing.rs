@@ -15,6 +15,9 @@ use crate::replica::Replica;
 use crate::timeouts;
 use crate::types::{Cause, Contact, PeerId, Phase, Round, Time};
 
+/// A hello is allowed the slack of this many hops. Six did worse than none (journal 6202).
+const HELLO_HOPS: u32 = 4;
+
 impl Membership {
     pub fn contact(&self) -> Contact {
         self.contact
@@ -205,6 +208,11 @@ impl Membership {
         let is_due = has_listened
             && (!fence.is_known() || is_suspected || ends_a_lull)
             && (is_level || is_suspected);
+        // In a slow world it would reach only some hubs in time, and contest its round and all that ride with that.
+        // A suspect has no time to spare.
+        let hops = if net.budget.is_world_slow() && !is_suspected { HELLO_HOPS } else { 0 };
+        let slack = net.budget.slack() * hops;
+        let soon = soon + slack.div_duration_f64(net.round) as u64;
         is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level, is_moving)))?
     }
 
