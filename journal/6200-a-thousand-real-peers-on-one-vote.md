@@ -51,13 +51,40 @@ Other machines then ran these in turn, for 60 s on seed 66111, with `--genesis`.
 The first row's cure was an earlier form, which drew the line at a delay of half a round. Its starved hubs and feeders applied their rounds as soon as the seats beside them, to within 50 ms at the median. Most of the gain in the p50 is one vote's, which sealed 98% of the rounds.
 The last two changes were not taken: the stages of peers on calm machines were no quicker with either.
 
-FINAL
+## The final runs
+
+These ran in turn on a third set of machines, for 180 s with real joins. None had a violation.
+
+| Build | Seed | Stolen | p50, p99 (ms) | Slowest (ms) | Hung calls | Misses | Most of a line |
+|---|---|---|---|---|---|---|---|
+| `51aced28` | 66121 | 0.8, 3.7 | **591, 948** | 5,003 | 2 | 0 | 54% |
+| `01a52e50` | 66121 | 0.9, 3.3 | 778, 1,467 | 10,912 | 219 | 83,536 | 59% |
+| `51aced28` | 66122 | 0.9, 4.0 | **621, 1,188** | 11,412 | 16 | 17,222 | 49% |
+
+**`skyreach` did not pass, and a p99 of 900 ms was missed on both seeds.** In the second, the four peers with the most slow rounds were all on the machine that lost half of its cores.
+
+| Stage, on seed 66121 | p50 (ms) | p99 |
+|---|---|---|
+| From the call until it is signed | 27 | 160 |
+| From the call until its round ends | 102 | 288 |
+| From then until a hub reports | 13 | 63 |
+| … a seat has the draft | 212 | 296 |
+| … a peer has the parcels | 244 | 448 |
+| … a peer has the proof | 480 | 624 |
+| … it has synced the round | 488 | 688 |
+| **From the call to delivery** | **591** | **948** |
+
+**What is left is mostly the calls that are made on starved machines.** In a traced run of 60 s, a round's oldest call waited 131 ms for its end at a publisher with time, 326 at one that waited 30 to 60 ms for each turn, and 572 beyond 120 ms, as medians. Over 4% of the calls were made at the last two kinds or between them.
+Such a publisher must send its parcels earlier, since its machine also delays them by 50 ms and more on their way out. So the roofline is about 800 ms with no starved machine, and over 900 while more than 1% of the calls are made on one. The two hung calls and the line's 54% were not traced.
 
 ## A third of the machines fail
 
 In a run of 100 s on seed 66112, with the cure's earlier form, 16 machines were cut off for 15 s. They lost power 22 s later, with their unsynced writes, and were started again after 12 s.
 There was no violation, every event reached everyone, and the world stopped for 1.6 s at most. But 40 calls hung, 2.2% of the calls at healthy peers were never accepted, and there were 16,414 misses.
 Some of those machines had lost half of their cores. A peer that we followed on one of them was live 11 s after the heal. After the power cut it was evicted while it replayed, and was live 20 s after its start.
+
+`51aced28` then had the same faults, 30 s apart, in a run of 120 s with real joins on seed 66123. It too had no violation and delivered everything, with 2,690 misses. **But the world stopped for 4.7 s,** 3,434 calls hung, and 3.7% were never accepted.
+Rounds were contested just after each loss. Whether the longer stop comes from the build, the real joins or chance is not traced.
 
 **The checker gave a false alarm** in an earlier such run, in which the 16 machines came back only after the end. Three consecutive machines kept each page of the history's table, so some pages had no keeper left, and their events counted as invented, skipped and out of order.
 The violations that it named all lay after the power cut, with the placeholder's broadcaster. The keepers are now evenly spaced, and a test loses three machines in a row.

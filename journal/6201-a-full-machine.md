@@ -39,5 +39,3 @@ The slow start skips exactly eight, so the race now stops from eight.
 
 **The roofline.** The peers take 24 of the 32 cores while they skip half of the rounds, so a call waits up to 200 ms for its round's end. With about 480 ms from there to the median delivery, the p99 cannot be under about 800 ms, which the calmest run had after its start.
 A profile of one machine among the 1,000 peers gave BLS 27% of a peer's main thread, Ed25519 16%, the kernel 13% and the C library 11%. On a starved machine the two kinds of signature took 61%, so batching has little more to give there.
-
-FINAL

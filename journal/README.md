@@ -879,6 +879,7 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
 - [6200](6200-a-thousand-real-peers-on-one-vote.md) A thousand real peers on one vote: starved hubs never resigned, and feeders could not
 - [6201](6201-a-full-machine.md) A full machine: the race hurts only at the start of a load, and trials of probes and ticks
+- [6202](6202-hellos-in-a-slow-world.md) Hellos in a slow world: a start that still fails now and then, and a longer lead
 - [6400](6400-changing-the-named-voters.md) Changing the named voters: the old ones sit on until most of the new can vote
 - [6401](6401-seeing-a-world.md) Seeing a world: an API inside a game, members asked on demand, and the difference of two states
 - [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
