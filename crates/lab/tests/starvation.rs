@@ -313,6 +313,33 @@ fn long_search_no_call_hangs_while_hubs_with_a_fortieth_of_a_core_resign() {
     each_seed(2..20, |seed| assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025, seed), 0));
 }
 
+/// The misses of two peers that hold this role and have a twentieth of a core each. All hops are a little late, as
+/// they are among half-busy machines.
+fn misses_of_two_starved(role: &str) -> u64 {
+    let text = format!(
+        "peers = 90\nseconds = 12\ncalm_s = 4\nchurn.per_minute = 0\nnetwork.jitter_ms = 10\n\
+        [[fault]]\nname = 'starved'\nat_s = 0\non.roles = ['{role}']\ndo.jump_wall_clock_s = 1"
+    );
+    let options = Options { threads: 2, ..Options::default() };
+    let scenario = rehearse(Scenario::parse(&text).unwrap(), &options).unwrap();
+    let Target::Peers(holders) = &scenario.faults[0].on else { unreachable!() };
+    let history =
+        run(&scenario, &Famine { share: 0.05, starved: holders[..2].into() }, options.threads);
+    let figures = between(&history, 0.0, 12.0);
+    assert!(figures.owed_pairs > 0 && figures.violations == 0);
+    figures.misses
+}
+
+#[test]
+fn a_starved_hub_resigns_and_keeps_up_although_every_hop_is_a_little_late() {
+    assert_eq!(misses_of_two_starved("hubs"), 0);
+}
+
+#[test]
+fn a_starved_feeder_resigns_and_keeps_up_by_a_parent() {
+    assert_eq!(misses_of_two_starved("feeders"), 0);
+}
+
 /// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.
 #[test]
 #[ignore = "it prints figures, and takes minutes"]

@@ -80,9 +80,7 @@ pub(crate) fn largest_stream(net: &Net) -> f64 {
 
 /// Whether this peer waits for the processor for as long as a hop takes, and most others do not.
 pub(crate) fn is_starved(net: &Net) -> bool {
-    let has_time = |link: &&Link| link.alive && !link.heartbeat.flags.short_of_time;
-    net.budget.turns(4) > net.round
-        && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
+    net.budget.turns(4) > net.round && net.most_have_time()
 }
 
 impl Children {

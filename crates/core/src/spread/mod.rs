@@ -79,7 +79,8 @@ impl Spread {
     ) {
         let (ledger, net) = (replica.ledger(), &mut cx.net);
         let round = replica.clock().read(net.now).0;
-        self.gossip.review(net, (ledger, hubs), (cx.me, round), replica.fell_behind().is_some());
+        let serves_none = replica.fell_behind().is_some() || !hubs.is_at_work(cx.me);
+        self.gossip.review(net, (ledger, hubs), (cx.me, round), serves_none);
         self.proximity.review(net, ledger, me, catchup.is_busy());
         if !catchup.is_busy() {
             self.introductions.review(net, ledger, hubs);

@@ -26,16 +26,17 @@ const BUSY_ROUNDS: u64 = 5;
 const BUSY_PARCELS: usize = 8;
 
 impl Voting {
-    /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
-    /// where a slow one sets their pace. If most peers are short of
+    /// Gives up a hub's or a feeder's work if this peer is too short of processor time for it. Others can do without it,
+    /// where a slow one sets their pace and falls behind itself. If most peers are short of
     /// time, doing without hubs would only cost them more. Call this once a round.
     pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
-        if !ledger.shifts().any(|it| it.is_large() && it.is_hub(cx.me)) {
+        let is_hub = ledger.shifts().any(|it| it.is_large() && it.is_hub(cx.me));
+        let bound = if is_hub { timeouts::HUB_TOO_SLOW } else { timeouts::FEEDER_TOO_SLOW };
+        if !is_hub && !ledger.is_feeder(cx.me) {
             self.resigned_until = net.now;
-        } else if net.budget.turns(2) > net.duration(timeouts::HUB_TOO_SLOW) && net.most_have_time()
-        {
+        } else if net.budget.turns(2) > net.duration(bound) && net.most_have_time() {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
         let has_resigned = self.has_resigned(cx);
