@@ -149,10 +149,10 @@ impl Budget {
         self.is_world_slow() && self.interval.mean_stride() >= LONGEST_STRIDE as f64
     }
 
-    /// Whether the world is slow, or skips over half of the rounds. It then has no time for work that may only make a round quicker.
+    /// Whether the world is slow, or skips half of the rounds, as under a new load. It then has no time for work that may only make a round quicker.
     /// This peer's own need is no guide, since a hub waits for its own work even on an idle machine (journal 6000).
     pub fn is_crowded(&self) -> bool {
-        self.is_world_slow() || self.interval.mean_stride() > 2.0
+        self.is_world_slow() || self.interval.mean_stride() >= 2.0
     }
 
     /// By how much this peer's hops are slower than the usual voter's.
