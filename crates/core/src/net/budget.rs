@@ -113,9 +113,11 @@ impl Budget {
         self.round * self.interval.stride_at(round) as u32
     }
 
-    /// How often a busy peer acts. Each tick costs a wake-up, and a packet to each link that has mail.
+    /// How often a busy peer acts. Each tick costs a wake-up, and a packet to each link that has mail, and
+    /// dropping some delays events less than skipping more rounds would (journal 6201).
     pub fn tick(&self) -> Duration {
-        World::tick_of(self.round).mul_f64(self.interval.mean_stride())
+        let ticks = (2.0 * self.interval.mean_stride() - 1.0).min(LONGEST_STRIDE as f64);
+        World::tick_of(self.round).mul_f64(ticks)
     }
 
     /// How much sooner to set an alarm that must not be late.
