@@ -17,6 +17,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import checks
+import chests  # noqa: F401, for its trial and checks
 import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
 import folders  # noqa: F401, for its trials

@@ -845,5 +845,6 @@ for number, title in {
     52: "a leave erases the vote key",
     53: "the busiest are refused first",
     54: "a wrong recovery is refused",
+    72: "the voters that the owner names come to sit",
 }.items():
     promise(number, title)(lambda f, name=f"P{number}": direct(f, name))

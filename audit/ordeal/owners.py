@@ -1,13 +1,14 @@
-"""A trial of recoveries that must be refused, and of those that are made from odd places."""
+"""Trials of the owner's powers: wrong and odd recoveries, and changes of the voters."""
 
 import json
 from asyncio import sleep
 from pathlib import Path
 from typing import Any
 
+from power import reboots_lose_writes
 from seats import arrive
-from trials import hold, kill_at_receipt, steady_world, trial, without
-from world import World
+from trials import busy_world, hold, kill_at_receipt, start_all, steady_world, trial, without
+from world import RECOVERY_S, World
 
 
 async def call_roll(peer: Any) -> Any:
@@ -61,4 +62,49 @@ async def wrong_recoveries(w: World) -> None:
     await w.settle("P32", "newcomers came")
 
 
+async def name_voters(w: World, voters: list[Any]) -> bool:
+    keys, peer = ",".join(it.id for it in voters), w.dice.choice(w.running)
+    code, _ = await w.cli("world", "set", "--world", w.file, "--data", peer.dir, "--voters", keys, check=False)
+    return not code
+
+
+async def new_voters(w: World) -> None:
+    """The owner names other voters again and again. Each change meets a power cut, a cut, a pause or an old disk."""
+    await reboots_lose_writes(w)
+    peers, dice = await busy_world(w, 7, rate=30), w.dice
+    kinds = ["power", "power", "kill", "cut", "pause", "old disk"]
+    for kind in dice.sample(kinds, len(kinds)):
+        voters, some = dice.sample(peers, dice.choice([1, 3, 3, 4])), dice.sample(peers, dice.randint(1, 6))
+        w.strike("change", peers)
+        follower = without(peers, *voters)[0]
+        copy = await w.backup(follower)
+        order = w.spawn(name_voters(w, voters))
+        await sleep(dice.choice([0.1, 2, 8]) * dice.random())
+        if kind == "cut":
+            await w.cut(some)
+            await sleep(dice.uniform(1, 15))
+            await w.heal()
+        elif kind == "pause":
+            await w.pause(some, dice.uniform(1, 15))
+        else:
+            await w.kill(*(stopped := {"power": peers, "kill": some}.get(kind, [follower])))
+            if kind == "old disk":
+                w.roll_back(follower, copy)
+            w.reboot(*stopped)
+            await start_all(w, stopped)
+        await w.owe("P29", f"a change of voters met a fault ({kind})", peers)
+        is_named = await order
+        for _ in range(10):
+            await sleep(0 if is_named else 2)
+            is_named = is_named or await name_voters(w, voters)
+        sitting = lambda: [it.name for it in peers if it.status.get("council", {}).get("seated")]
+        want = [it.name for it in peers if it in voters]
+        await w.until(lambda: sitting() == want, RECOVERY_S)  # noqa: B023
+        w.expect("P72", f"who sits after a change and a fault ({kind})", sitting(), want)
+        await sleep(12)  # Those whose roles have changed refuse calls for about 10 s.
+        w.mend("change", peers)
+        await w.settle("P29", "a change of voters", seats=len(voters))
+
+
 trial(cores=1, seconds=130)(wrong_recoveries)
+trial(cores=2, seconds=260)(new_voters)

@@ -487,7 +487,7 @@ def wrong_answer(promise):
     plant(promise)(spoil)
 
 
-for name in ("P26", "P28", "P31", "P33", "P50", "P51", "P52", "P53", "P54"):
+for name in ("P26", "P28", "P31", "P33", "P50", "P51", "P52", "P53", "P54", "P72"):
     wrong_answer(name)
 
 
