@@ -149,6 +149,8 @@ def only_if_broadcast(f):
     )
     moves = {(it["id"], it["tag"]) for it in f["move_tried"]}
     for event in (it for it in f["item"] if it["type"] == "event" and not is_own(it)):
+        if event["tag"].startswith("draw ") and f["prize"] and event["broadcaster"] in f.ids.values():
+            continue
         if "move" in event:
             if (event["broadcaster"], event["move"]) not in moves:
                 yield f"{read_by(f, event)}: its broadcaster's game had not made the move {event['move']!r}"
@@ -315,7 +317,8 @@ def retries_settle(f):
                 yield f"{peer} said `keys_unknown`, though it had its log or others retained the rounds"
     for lookup in (it for it in f["lookup"] if it.get("fate") == "unknown"):
         has_forgotten = f.world["retention_mib"] and f.disk_faults(lookup["peer"], 0, lookup["t"])
-        if not has_forgotten and not any(it["t0"] < lookup["t"] for it in f.recoveries.values()):
+        may_have_expired = (f.status_before(lookup) or {}).get("time_ms", 0) > KEY_LIFE_MS
+        if not has_forgotten and not may_have_expired and not any(it["t0"] < lookup["t"] for it in f.recoveries.values()):
             yield f"{at(lookup)} said `unknown` of {lookup['tag']}, though it had its log or others retained the rounds"
 
 

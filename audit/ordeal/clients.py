@@ -328,6 +328,8 @@ class Clients:
                     item["tag"] = payload[:40].partition(b" ")[0].decode(errors="replace")
                     if payload.startswith(b"\xffshowdown"):  # A peer makes these itself, and may repeat one.
                         item["tag"] = f"showdown {item['id']}"
+                    elif payload.startswith(b"\xffmembers"):  # And these, for a game's draws.
+                        item["tag"] = f"draw {item['id']}"
                     elif payload.startswith(b"\xfe\x01"):
                         item["tag"] = f"envelope {item['id']}"
                         item["move"] = payload.partition(b'["add","')[2].partition(b'"]')[0].decode(errors="replace")
