@@ -877,7 +877,9 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [5840](5840-early-ends-under-faults.md) Early ends under faults: snapshots that counted rounds, and two tricks of a liar
 - [5900](5900-merging-five-changes-to-the-hot-path.md) Merging five changes to the hot path: what the fault tests found, and what passes by chance
 - [5901](5901-a-new-hot-path-that-is-not-merged.md) Why the new hot path was first kept out of the tree, and what each of its five changes gained
-- [6200](6200-a-thousand-real-peers-on-one-vote.md) A thousand real peers on one vote
+- [6200](6200-a-thousand-real-peers-on-one-vote.md) A thousand real peers on one vote: starved hubs never resigned, and feeders could not
+- [6201](6201-a-full-machine.md) A full machine: the race hurts only at the start of a load, and trials of probes and ticks
+- [6202](6202-hellos-in-a-slow-world.md) Hellos in a slow world: a start that still fails now and then, and a longer lead
 - [6400](6400-changing-the-named-voters.md) Changing the named voters: the old ones sit on until most of the new can vote
 - [6401](6401-seeing-a-world.md) Seeing a world: an API inside a game, members asked on demand, and the difference of two states
 - [6600](6600-a-shorter-manual.md) A shorter manual, and where its details went
@@ -895,3 +897,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6001](6001-where-the-time-goes-among-10000.md) Where the time goes among 10,000 peers, beside its floor
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
 - [6820](6820-attacking-the-vote-and-the-named-voters.md) Attacking the last changes to the vote and the change of voters: a former host that signed no end of its council
+- [6102](6102-a-suspect-applies-again.md) A suspect that is just back from a cut applies again

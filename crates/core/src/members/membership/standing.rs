@@ -15,6 +15,9 @@ use crate::replica::Replica;
 use crate::timeouts;
 use crate::types::{Cause, Contact, PeerId, Phase, Round, Time};
 
+/// A hello is allowed the slack of this many hops. Six did worse than none (journal 6202).
+const HELLO_HOPS: u32 = 4;
+
 impl Membership {
     pub fn contact(&self) -> Contact {
         self.contact
@@ -121,9 +124,10 @@ impl Membership {
         let is_back = |then| {
             self.has_been_live && net.now.since(then) < net.duration(timeouts::APPLY_WHILE_BEHIND)
         };
-        if follows || is_gaining || replica.fell_behind().is_some_and(is_back) {
+        let is_back = replica.fell_behind().is_some_and(is_back);
+        if follows || is_gaining || is_back {
             let head = if follows { ledger.head } else { replica.head_elsewhere() };
-            self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, head);
+            self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, (head, is_back));
         }
         let mut changes = self.accusations(net, ledger, live);
         if live {
@@ -205,6 +209,11 @@ impl Membership {
         let is_due = has_listened
             && (!fence.is_known() || is_suspected || ends_a_lull)
             && (is_level || is_suspected);
+        // In a slow world it would reach only some hubs in time, and contest its round and all that ride with that.
+        // A suspect has no time to spare.
+        let hops = if net.budget.is_world_slow() && !is_suspected { HELLO_HOPS } else { 0 };
+        let slack = net.budget.slack() * hops;
+        let soon = soon + slack.div_duration_f64(net.round) as u64;
         is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level, is_moving)))?
     }
 
