@@ -142,14 +142,26 @@ fn other_worlds_that_were_once_stuck_recover() {
     assert_recover([5_771_537, 4_771_668].map(scenario).into());
 }
 
-/// Its seats admit only a trickle (journal 748, which has the expected failure). Whether the last of them has five
-/// calls in a row accepted before the calm ends is chance, so only that is left open here.
+/// Its seats admit only a trickle (journal 748), so some never have five calls in a row accepted. Journal 6860 has this
+/// seed and the next two, which any change to the core may move.
 #[test]
-fn a_world_whose_votes_leave_only_a_trickle_ends_with_every_peer_live() {
-    match trial(&scenario(5_771_644), &Trace::default()) {
-        Outcome::Stuck(census) => assert!(census.contains("published: 63 live at"), "{census}"),
-        outcome => assert_eq!(outcome, Outcome::Recovered),
-    }
+#[should_panic(expected = "published: 63 live at")]
+fn known_issue_a_world_whose_votes_leave_only_a_trickle_keeps_refusing_calls() {
+    assert_recover(vec![scenario(5_771_644)]);
+}
+
+/// The founder runs and has links to all seven, but none of them names it.
+#[test]
+#[should_panic(expected = "1 published: 7 holding at")]
+fn known_issue_newcomers_that_were_restarted_with_only_each_other_as_contacts_never_join() {
+    assert_recover(vec![scenario(630_905)]);
+}
+
+/// Of its four contacts, two are down and one is leaving.
+#[test]
+#[should_panic(expected = "33 published: 1 joining at rounds 0..=0")]
+fn known_issue_a_newcomer_to_a_world_in_homes_reaches_none_of_its_contacts() {
+    assert_recover(vec![scenario(5_630_801)]);
 }
 
 /// In the first, ten newcomers wait. In the others, one of two seats has lost its log, and names only newcomers.
