@@ -898,3 +898,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
 - [6820](6820-attacking-the-vote-and-the-named-voters.md) Attacking the last changes to the vote and the change of voters: a former host that signed no end of its council
 - [6102](6102-a-suspect-applies-again.md) A suspect that is just back from a cut applies again
+- [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
