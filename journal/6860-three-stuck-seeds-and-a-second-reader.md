@@ -16,6 +16,11 @@ Its test had allowed both outcomes, and now asks for this one. The cure is to ch
 
 **In 5630801** a newcomer is given four contacts, of which two are down and one is leaving. The fourth is live to the end, but the newcomer never hears from it. That world is behind NAT, so the fourth's relay has probably gone, as in [2750](2750-five-stuck-seeds.md). That was not confirmed.
 
+## A slow timer
+
+The test of [a timer at half speed](391-a-slow-timer.md) became a plain one when none of its 40 seeds failed. The bug is rarer, but not gone: of seeds 41 to 70 of `slow-timer`, 45 and 62 have a `sort_skew_ms` of 1,399 and 1,417, where 1,000 are allowed.
+So that test passes partly by chance, and the bug needs an expected failure again.
+
 ## What held
 
 - **A power cut while a header becomes format 11** (read, not run). The header is synced before the first terse record is written, and records are decoded whatever it says. So either header opens, and so does a backup that only appends.
