@@ -898,3 +898,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
 - [6820](6820-attacking-the-vote-and-the-named-voters.md) Attacking the last changes to the vote and the change of voters: a former host that signed no end of its council
 - [6102](6102-a-suspect-applies-again.md) A suspect that is just back from a cut applies again
+- [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
