@@ -899,3 +899,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6820](6820-attacking-the-vote-and-the-named-voters.md) Attacking the last changes to the vote and the change of voters: a former host that signed no end of its council
 - [6102](6102-a-suspect-applies-again.md) A suspect that is just back from a cut applies again
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
+- [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
+- [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
