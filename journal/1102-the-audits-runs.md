@@ -559,3 +559,43 @@ A model that had written none of the vote ran the latest trials on two to four c
 | P30 | `last_contact` | 12201 | So did two members with no seat | [861](861-members-that-asked-no-witness.md) |
 
 The runs with seeds 11201 and 11202 used a check of P20 that excused a reader with no checksum after a trusted start. The check excuses that no longer, so `moved_bare` breaks P20.
+
+## The ordeal's runs from `e77f335b` to `afa96179`
+
+`python3 audit/ordeal --seed 70101` ran 75 of its trials at `e77f335b`, with the later changes for starved peers merged in. **65 were kept,** and none was void. They made 221,261 events under 1,072 faults, and every planted fault that fitted a record was caught.
+It was a development build, with up to three trials on each core of a busy machine, so the run says little about lateness. `starved`, `skyreach`, `far_skyreach` and `stragglers` were left out. At `3682873f`, `starved` broke P16.
+
+| [Promise](../audit/ordeal/PROMISES.md) | Trial | What happened | Journal |
+|---|---|---|---|
+| P16 | `old_nine`, `two_faced` | 46 calls took too long. Each trial was kept in a later run on a quieter machine | [392](392-calls-that-hang.md) |
+| P16 | `dead_contacts` | 81 calls took over 40 rounds | [370](370-the-fuzzer-was-easier-than-it-said.md), [1000](1000-stalls-that-the-checks-had-not-traced.md) |
+| P17 | `lost_recovery` | After a recovery and a power cut, 600 tries ended as unknown at once | Probably [2520](2520-a-refusal-after-a-repair.md) |
+| P20 | `moved_bare` | After a start with `--trust-folder`, readers with no checksum got `checksum_needed` | [802](802-a-snapshot-with-no-checksum.md) |
+| P29 | `power_cuts` | Four rebooted seats of five waited for the fifth | [361](361-two-old-disks-outvote-a-seat-that-remembers.md) |
+| P30 | `last_contact` | A member held as `lasting_contacts_silent` after a reboot | [861](861-members-that-asked-no-witness.md) |
+| P33 | `cut_leaver`, `lost_leaves` | Leavers whose line died exited with 1 | [337](337-leaving-without-a-word.md) |
+
+`sessions` broke P30 and P34 by a fault of the harness, since mended: it started an emptied peer with no contact.
+
+With other seeds and on earlier commits, `lost_writes`, `lost_recovery`, `visitors_overruled` and `two_faced` have broken P16, `seated_contacts` P29, and `friends` P33.
+
+P39 broke once, at `3ad5a69`: in `far_skyreach`, a seat on 1 Mbit/s gave 51% of its line, where half is allowed.
+
+With rules as a module, seed 70501 ran 27 trials at `afa96179`, and 26 were kept. `dead_contacts` broke P16 again. Every state, outcome and piece of news matched [a model of the rules](4800-a-model-of-the-rules.md).
+With seed 70401, `overruled_game` broke P67: in a quiet world, exporters were not told within 30 s that a recovery had given up their news. With [a cure](5700-cursors-of-other-histories.md), that seed keeps every promise.
+
+### The first audit's last runs
+
+`audit/run target/release/murmuration --seed 9505` ran its 24 trials at `3ad5a69`, eight at once on 8 cores, which that saturated. **19 were kept,** and all 39 checks caught their planted lies.
+They made 340,522 calls, 134,234 events and 3,636,965 deliveries. No order differed, and no event was repeated or skipped.
+
+| Trials | What happened |
+|---|---|
+| `copies` | Its games resume with no checksum, so after `--trust-folder` they got nothing more ([802](802-a-snapshot-with-no-checksum.md)). It did the same at `c51f228`, where a copy of the trial with checksums was kept |
+| `thirds`, `draws`, `crowd`, `stampede` | Deliveries were late, or healthy peers refused calls or gave no answer. That fits [1030](1030-a-busy-peer-that-answered-nobody.md), which was fixed later, but they have not been run since. Each was kept with fewer trials beside it |
+| `draws` | It also raised a false alarm. It expects eight seats after a handover, but three members had just been evicted, and a vacated seat is never refilled |
+
+Four trials were run again with that seed at `5dd69236`. `copies`, `owner` and `retention` were kept. A game now gives its whole place once a bare position is refused, which is allowed only after a recovery or a trusted start.
+**`overruled` is broken,** and was kept at `427adc4f`. The host that made the recovery and was then killed answers retries and look-ups as unknown, [for ten minutes](../docs/events.md#retrying-safely). No answer is wrong.
+
+`blackouts` is a mild test of torn writes, since few logs have an unsynced record to tear.

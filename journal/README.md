@@ -887,3 +887,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
 - [6820](6820-attacking-the-vote-and-the-named-voters.md) Attacking the last changes to the vote and the change of voters: a former host that signed no end of its council
+- [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
