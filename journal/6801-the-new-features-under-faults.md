@@ -35,7 +35,7 @@ The ordeal's own plants only alter records. These were built into a throwaway da
 | A game forgets its timers when it loads a snapshot | `missed_patches` | Caught by P65, P66 and P67. `lost_patcher` missed it |
 | A round that ends early takes a whole period | `haste` | Caught by P25 and P68 |
 | The fast quorum is 40% | `one_vote` | Not caught. The releases are computed from it, so this is probably no bug of safety |
-| A seat that holds a set prevotes any other | `mute_hubs` | Not caught in three runs. Honest suggesters offer the held set anyway |
+| A seat that holds a set prevotes any other | `mute_hubs` | Not caught in two runs. Honest suggesters offer the held set anyway |
 | The same, and suggesters offer the empty set | `mute_hubs` | **Not caught** in one run |
 
 `mute_hubs` was written for the last two. It mutes the hubs until they have delivered a round that nobody else has, and then cuts or reboots the rest.
