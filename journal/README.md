@@ -901,3 +901,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
+- [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
