@@ -4,7 +4,7 @@
 
 All runs are real, of `skyreach` on one machine of 32 cores of an AMD EPYC, built without link-time optimisation. Builds ran in turn, and semicolons separate seeds. No run had a violation.
 
-## The merged hot path is no worse than the last release
+## The merged hot path beside the last release
 
 | Peers, seeds | Build | p99 (ms) | Stolen cores |
 |---|---|---|---|
@@ -13,7 +13,7 @@ All runs are real, of `skyreach` on one machine of 32 cores of an AMD EPYC, buil
 | 240, 66001 to 66003 | `01a52e50` | 2,356; 1,784; 2,034 | 0.1 at most |
 | | `41acd9d8` | 1,524; 1,387; 1,169 | 0.2 at most |
 
-The runs of 175 lost such different numbers of cores that they prove little. Those of 240 lasted 25 s, with real joins, and had no miss or hung call. **The collapse on a machine that loses a third of its cores was not run again.**
+The runs of 175 lost such different numbers of cores that they prove little. Those of 240 lasted 25 s, with real joins, and had no miss or hung call.
 
 ## Trials at 240 peers
 
@@ -39,3 +39,22 @@ The slow start skips exactly eight, so the race now stops from eight.
 
 **The roofline.** The peers take 24 of the 32 cores while they skip half of the rounds, so a call waits up to 200 ms for its round's end. With about 480 ms from there to the median delivery, the p99 cannot be under about 800 ms, which the calmest run had after its start.
 A profile of one machine among the 1,000 peers gave BLS 27% of a peer's main thread, Ed25519 16%, the kernel 13% and the C library 11%. On a starved machine the two kinds of signature took 61%, so batching has little more to give there.
+
+## The final build beside the last release
+
+These lasted 20 s, with `--genesis`, on seeds 66031 to 66033. *New* is `51aced28`. Among 120 peers, every fourth was moved to the same two cores once the world had formed, and the rest to the other 30.
+
+| Peers | Build | Stolen cores | p50 (ms) | p99 (ms) | Hung calls | Misses |
+|---|---|---|---|---|---|---|
+| 240 | `01a52e50` | 10.9; 7.3; 0.1 | 3,480; 1,678; 896 | 7,631; 3,684; 2,112 | 4,847; 26; 0 | 610; 0; 0 |
+| | New | 10.0; 0.0; 0.1 | 1,570; 672; 782 | 3,624; 1,360; 1,663 | 0 | 0 |
+| 175 | `01a52e50` | 5.6; 0.1; 0.3 | 961; 659; 688 | 1,863; 867; 876 | 0 | 0 |
+| | New | 2.8; 0.0; 0.0 | 598; 543; 534 | 1,389; 715; 700 | 0 | 0 |
+| 120 | `01a52e50` | 12.8; 0.0; 0.0 | 1,197; 801; 790 | 7,258; 2,601; 5,054 | 2,369; 63; 2,170 | 102,270; 0; 39,182 |
+| | New | 7.3; 0.1; 0.0 | 925; 803; 863 | 2,638; 1,824; **17,373** | 16; 0; **5,861** | 0 |
+
+- **With a third of the cores stolen, the new build did not collapse.** It accepted only 73% of the calls, and answered all in time. The old one accepted 98%, and hung thousands.
+- **All three targets are missed:** 1,000 ms at 240 peers, 700 at 175 but for one seed, and 1,300 at 120. The new runs of 240 on the quiet machine had contested rounds, and failed `skyreach`.
+- In the quiet runs of 175 a seat took 10.0% of a core, down from 12.2, and a hub 15.1, down from 18.3. Nearly every peer had a seat, so a member's share was not measured.
+- **One run of 120 was far worse than the old build's, and is not traced.** Its rounds were prompt, and the peers timed only 1,120 ms from a call to its round's end at the 99th percentile. So its calls probably waited in front of a starved publisher's core, or were refused and retried.
+  The [first run of 1,000](6200-a-thousand-real-peers-on-one-vote.md#the-first-runs), whose busiest publisher was starved, looked the same. Time a call from its socket to the core first.
