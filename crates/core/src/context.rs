@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use crate::chain::council::Notary;
 use crate::chain::memo::Shared;
+use crate::council::timing::Timing;
 use crate::io::durable::Log;
 use crate::net::Net;
 use crate::net::rate_limit::RateLimits;
-use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::stages::Stopwatch;
 use crate::store::record::Record;

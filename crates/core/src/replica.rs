@@ -13,11 +13,11 @@ use crate::chain::ledger::Ledger;
 use crate::chain::marks::Marks;
 use crate::chain::proof::Sealed;
 use crate::context::Context;
+use crate::council::round::OpenRound;
+use crate::council::window::Window;
 use crate::forecheck::Forecheck;
 use crate::net::Net;
 use crate::net::clock::Clock;
-use crate::order::round::OpenRound;
-use crate::order::window::Window;
 use crate::params::{JOIN_US, SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 

@@ -6,8 +6,8 @@ use super::Replica;
 use crate::chain::parcel::Parcel;
 use crate::chain::tempo::{end_in, end_of};
 use crate::context::Context;
-use crate::order::round::OpenRound;
-use crate::order::window::batch_of;
+use crate::council::round::OpenRound;
+use crate::council::window::batch_of;
 use crate::types::{Round, Time};
 
 /// The sealed set of a round, or else the parcels that it would have if it were sealed now.

@@ -1,7 +1,7 @@
 //! How a world that is short of processor time does less work: its publishers skip some rounds of each batch.
 //!
 //! Much of a large world's work is for each round with events: reports, drafts, votes, certificates, syncs and a
-//! parcel from each publisher. Empty rounds [ride along](crate::order::ballot) for nothing. Rounds are skipped in a
+//! parcel from each publisher. Empty rounds [ride along](crate::council::ballot) for nothing. Rounds are skipped in a
 //! fixed order, first the odd ones and then every fourth, so a peer that skips more uses only rounds that the others
 //! use too. No promise needs agreement on the number, but one publisher is enough to keep a round in use.
 //!

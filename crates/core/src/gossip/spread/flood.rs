@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use crate::chain::change::Slot;
 use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
 use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, stamped_bytes};
+use crate::council::window::Window;
 use crate::net::Net;
-use crate::order::window::Window;
 use crate::params::WINDOW;
 use crate::types::{MAX_PAYLOAD_BYTES, Round};
 

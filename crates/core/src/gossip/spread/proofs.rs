@@ -6,9 +6,9 @@
 use super::Spread;
 use crate::chain::sum::Sum;
 use crate::context::Context;
+use crate::council::window::RECENT_ROUNDS;
 use crate::gossip::repair::hedged_holders;
 use crate::net::link::LinkId;
-use crate::order::window::RECENT_ROUNDS;
 use crate::params::{PROOF_PUSHES, PROOFS_ASKED};
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;

@@ -7,8 +7,8 @@ use crate::chain::council::Council;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signer, Statement};
 use crate::council::seat::{Seat, Support};
-use crate::order::suggestion::Choice;
-use crate::order::timing::HASTY_ATTEMPTS;
+use crate::council::suggestion::Choice;
+use crate::council::timing::HASTY_ATTEMPTS;
 use crate::vote::{Attempt, Digest};
 
 /// A seat that has no reason to think that any other is bound signs releases from this attempt on.

@@ -9,13 +9,13 @@ use crate::chain::parcel::{
     HELLO_INDEX, Header, MAX_HELLO_BYTES, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId,
 };
 use crate::context::Context;
+use crate::council::draft;
+use crate::council::suggestion::{attempt_of, suggesters};
 use crate::gossip::children::is_starved;
 use crate::gossip::pool::{Novelty, Pool};
 use crate::gossip::push::{Ball, Gossip};
 use crate::net::link::LinkId;
 use crate::net::pacer::{ANSWER_BACKLOG, PACKET_OVERHEAD_BYTES, SPARE_BACKLOG};
-use crate::order::draft;
-use crate::order::suggestion::{attempt_of, suggesters};
 use crate::params;
 use crate::replica::Replica;
 use crate::types::{PeerId, Round};

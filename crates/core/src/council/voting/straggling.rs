@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Voting;
 use crate::chain::sum::Sum;
 use crate::context::Context;
-use crate::order::round::OpenRound;
+use crate::council::round::OpenRound;
 use crate::replica::Replica;
 use crate::timeouts;
 use crate::types::PeerId;

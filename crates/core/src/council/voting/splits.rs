@@ -3,8 +3,8 @@
 use super::Voting;
 use crate::chain::parcel::MAX_PARCEL_BYTES;
 use crate::context::Context;
-use crate::order::draft::Waits;
-use crate::order::window::Window;
+use crate::council::draft::Waits;
+use crate::council::window::Window;
 use crate::replica::Replica;
 use crate::types::{PeerId, Round};
 use crate::vote::Attempt;

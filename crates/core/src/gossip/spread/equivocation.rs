@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelId};
-use crate::order::window::Window;
+use crate::council::window::Window;
 use crate::params::WINDOW;
 use crate::types::{PeerId, Round};
 

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Span;
+use crate::council::round::OpenRound;
 use crate::council::seat::{Cast, Seat};
-use crate::order::round::OpenRound;
-use crate::order::window::{Window, batch_of};
+use crate::council::window::{Window, batch_of};
 use crate::stages::Stages;
 use crate::types::{Round, Time};
 use crate::vote::Step;
