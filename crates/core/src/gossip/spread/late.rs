@@ -17,7 +17,7 @@ use crate::io::output::{Output, Read};
 use crate::replica::Replica;
 use crate::store::record::{NoteKind, Record};
 use crate::timeouts;
-use crate::types::{Gap, Hash, LedgerVersion, PeerId, Round, Ticket, Time};
+use crate::types::{Gap, Hash, PeerId, Round, Ticket, Time};
 
 /// A log is not trimmed while the head stands still, so further late events are counted until it moves.
 const LATE_REPORTS_PER_HEAD: u32 = 256;
@@ -75,8 +75,8 @@ impl Spread {
             late.reports += 1;
             late.next_report = cx.net.now + cx.net.duration(timeouts::REPORT_LATE);
             self.report_late(cx, ledger);
-        } else if late.count > late.noted && ledger.version() >= LedgerVersion::V2 {
-            // A release that lacks that version could not read the note. Rounding up bounds their number.
+        } else if late.count > late.noted {
+            // Rounding up bounds the number of notes.
             late.noted = if has_room { late.count } else { late.count.next_power_of_two() };
             late.reports += 1;
             cx.append(NoteKind::Unreported(late.noted).into());
