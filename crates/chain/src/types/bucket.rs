@@ -56,13 +56,6 @@ impl Bucket {
         self.has_tokens(now).then(|| self.spend(tokens)).is_some()
     }
 
-    /// Spends from each, unless any is empty. The size does not matter, or small messages would starve large ones.
-    pub fn all_cover<const N: usize>(mut all: [&mut Self; N], now: Time, tokens: usize) -> bool {
-        let fits = all.iter_mut().all(|it| it.has_tokens(now));
-        all.into_iter().filter(|_| fits).for_each(|it| it.spend(tokens));
-        fits
-    }
-
     /// Gives tokens back, as far as they fit.
     pub fn refund(&mut self, tokens: usize) {
         self.tokens = (self.tokens + tokens as f64).min(self.size());

@@ -93,14 +93,19 @@ impl Budget {
     /// Whether a packet may be carried from one host to another. It is charged only if so.
     pub fn spend(&mut self, now: Instant, (from, to): (IpAddr, IpAddr), bytes: usize) -> bool {
         let now = self.time(now);
-        let buckets = [
+        let mut buckets = [
             &mut self.offered,
             &mut self.line,
             self.senders.of(now, from),
             self.receivers.of(now, to),
             self.pairs.of(now, (from, to)),
         ];
-        Bucket::all_cover(buckets, now, bytes)
+        // The packet's size does not matter, or small ones would starve large ones.
+        let fits = buckets.iter_mut().all(|it| it.has_tokens(now));
+        if fits {
+            buckets.into_iter().for_each(|it| it.spend(bytes));
+        }
+        fits
     }
 
     fn time(&self, now: Instant) -> Time {

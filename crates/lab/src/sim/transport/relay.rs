@@ -1,19 +1,16 @@
 //! What relays say and carry, after `relay.rs` in the library's transport, which gives the reasons
-//! for these numbers.
-
-use std::time::Duration;
+//! for these numbers. Its token buckets are modelled as fixed periods (journal 7600).
 
 use bytes::Bytes;
-use murmuration_chain::types::Time;
-use murmuration_chain::types::bucket::{Bucket, Buckets};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::schedule::{Micros, PeerIx};
+use crate::schedule::{Micros, PeerIx, SECOND};
 use crate::sim::mail::Kind;
 
-const BURST: Duration = Duration::from_millis(250);
-/// No client may use more of a budget.
-const CLIENT_SHARE: f64 = 0.25;
+const BUDGET_PERIOD_US: Micros = 250_000;
+/// No client may use more of a budget than one part in this many.
+const SHARES: u64 = 4;
 
 /// One datagram between a relay and a client.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +30,13 @@ pub struct Enclosed<'a> {
 }
 
 /// Keeps relaying within what the relay's owner offered.
+#[derive(Default)]
 pub struct Budget {
-    offered: Bucket,
-    line: Bucket,
-    clients: Buckets<PeerIx>,
+    bytes_per_period: u64,
+    room_per_period: u64,
+    period_start: Micros,
+    spent: u64,
+    spent_by: FxHashMap<PeerIx, u64>,
 }
 
 impl Message<'_> {
@@ -50,20 +50,29 @@ impl Message<'_> {
 
 impl Budget {
     pub fn new(mbit_s: f64) -> Self {
-        let per_s = mbit_s * 1e6 / 8.0;
-        let full = Bucket::new(per_s, BURST);
-        Self { offered: full, line: full, clients: Buckets::new(CLIENT_SHARE * per_s, BURST) }
+        let bytes_per_period = (mbit_s * BUDGET_PERIOD_US as f64 / 8.0) as u64;
+        Self { bytes_per_period, room_per_period: u64::MAX, ..Self::default() }
     }
 
     /// Keeps within what the line has room for, too.
     pub fn fit(&mut self, bytes_per_s: u64) {
-        self.line.per_s = bytes_per_s as f64;
+        self.room_per_period = bytes_per_s / (SECOND / BUDGET_PERIOD_US);
     }
 
     /// Whether a client's packet may be carried.
     pub fn spend(&mut self, now: Micros, client: PeerIx, bytes: u64) -> bool {
-        let buckets = [&mut self.offered, &mut self.line, self.clients.of(Time(now), client)];
-        Bucket::all_cover(buckets, Time(now), bytes as usize)
+        if now >= self.period_start + BUDGET_PERIOD_US {
+            (self.period_start, self.spent) = (now, 0);
+            self.spent_by.clear();
+        }
+        let own = self.spent_by.entry(client).or_default();
+        let fits = self.spent + bytes <= self.bytes_per_period.min(self.room_per_period)
+            && *own + bytes <= self.bytes_per_period / SHARES;
+        if fits {
+            self.spent += bytes;
+            *own += bytes;
+        }
+        fits
     }
 }
 
@@ -72,10 +81,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_client_gets_a_quarter_of_a_budget_which_comes_back_in_the_time_of_a_burst() {
+    fn one_client_gets_a_quarter_of_a_budget_and_each_period_starts_afresh() {
         let mut budget = Budget::new(3.2);
         let mut packets = |now, client| (0..99).filter(|_| budget.spend(now, client, 1000)).count();
         assert_eq!([0, 1, 2, 3, 4].map(|client| packets(0, client)), [25, 25, 25, 25, 0]);
-        assert_eq!(packets(BURST.as_micros() as Micros, 4), 25);
+        assert_eq!(packets(BUDGET_PERIOD_US, 4), 25);
     }
 }

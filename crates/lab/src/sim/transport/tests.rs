@@ -48,7 +48,7 @@ fn links_between_routers_with_random_ports_stay_on_the_relay() {
 fn a_relay_keeps_to_its_budget() {
     // With any less, a quarter of it would not hold one handshake.
     let relays = figures(&world(&RANDOM.replace("25", "0.4"), ""), 0.0).relays;
-    // The load's 16 s may also use a burst of a quarter of a second.
+    // The load's 16 s can touch 65 of the budget's periods.
     assert!(
         (0.2..=0.4 * 65.0 / 64.0).contains(&relays.busiest_mbit_s) && relays.refused_share > 0.2,
         "{relays:?}"
