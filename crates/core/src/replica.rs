@@ -3,10 +3,12 @@
 //! Other parts fill the open rounds. Only this one moves the head or the clock.
 
 mod ends;
+mod lone;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::lone::Lone;
 use crate::chain::block::Block;
 use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
@@ -36,6 +38,7 @@ pub(crate) struct Replica {
     held_through: Round,
     /// When the last sealed round with parcels ended.
     last_busy_end: Time,
+    lone: Lone,
     forecheck: Forecheck,
 }
 
@@ -52,6 +55,7 @@ impl Replica {
             fell_behind: None,
             held_through: Round(0),
             last_busy_end: Time(0),
+            lone: Lone::default(),
             forecheck: Forecheck::default(),
             ledger,
         }

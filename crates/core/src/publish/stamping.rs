@@ -20,12 +20,14 @@ use crate::publish::client_shares::ClientShares;
 use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
 use crate::publish::tempo::{self, Tempo};
+use crate::publish::tenders::{self, Bidder, Placer, TENDER_ROOM};
 use crate::replica::Replica;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
 use crate::types::stats::quantile;
-use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
+use crate::types::{LedgerVersion, PeerId, Phase, Position, Post, Refused, Round, Ticket, Time};
+use crate::wire::Tender;
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
@@ -48,6 +50,8 @@ pub(crate) struct Publishing {
     admission: Admission,
     clients: ClientShares,
     tempo: Tempo,
+    bidder: Bidder,
+    placer: Placer,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -77,6 +81,8 @@ impl Publishing {
             admission: Admission::new(&cx.world),
             clients: ClientShares::default(),
             tempo: Tempo::default(),
+            bidder: Bidder::default(),
+            placer: Placer::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
             called: Time(0),
@@ -208,6 +214,11 @@ impl Publishing {
         self.change(cx, replica, wish);
     }
 
+    /// See [`Placer::on_tender`].
+    pub fn on_tender(&mut self, cx: &mut Context, replica: &Replica, from: PeerId, tender: Tender) {
+        self.placer.on_tender(cx, replica, from, tender);
+    }
+
     /// Answers every open call with `Unknown`.
     pub fn give_up(&mut self, net: &mut Net) {
         self.publisher.give_up(net);
@@ -286,6 +297,13 @@ impl Publishing {
         (fence, links): (&Fence, &Neighbourhood),
     ) {
         self.look_for_resume(cx, replica);
+        // A guest that is not well, or has yet to hear of the tempo, signs plain parcels unannounced.
+        let current = replica.clock().read(cx.net.now).0;
+        if replica.lone_voter(cx) != Some(cx.me) || !tempo::is_calm(cx, replica, current) {
+            replica.be_patient(cx);
+        }
+        self.placer.place(cx, replica, spread);
+        self.bidder.repeat(cx, replica, spread);
         let may_publish = fence.may_publish(replica.ledger().head);
         let mut expiry = self.call_expiry(cx, spread, replica.ledger().head);
         self.publisher.expire(&mut cx.net, expiry);
@@ -395,8 +413,24 @@ impl Publishing {
         }
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
-        let haste =
-            tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped));
+        let voter = tenders::voter(cx, replica);
+        let tender_to = voter.filter(|_| self.publisher.fits(TENDER_ROOM));
+        if tender_to.is_none()
+            && (voter.is_some_and(|it| !self.bidder.ask_for_patience(cx, spread, it))
+                || self.publisher.has_tender())
+        {
+            return;
+        }
+        let haste = if tender_to.is_some() || (may_name_end && replica.votes_at_once(cx)) {
+            let haste = tempo::direct_haste(cx, replica, self.stamped);
+            if !haste.is_due {
+                cx.ticks.by(self.stamped + tempo::DIRECT_PAUSE);
+            }
+            Some(haste)
+        } else {
+            tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped))
+        };
+        let later = if tender_to.is_some() { params::TENDERED - 1 } else { 0 };
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
         if haste.is_some_and(|it| it.is_due) {
             self.publisher.hurry();
@@ -412,7 +446,8 @@ impl Publishing {
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
-            && let end = haste.and_then(|it| it.end_of(cx, replica, round))
+            && (later == 0 || replica.may_tender(cx, round))
+            && let end = haste.filter(|_| may_name_end).and_then(|it| it.end_of(cx, replica, round))
             && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
@@ -433,12 +468,23 @@ impl Publishing {
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
             let room = (slot, allowance, for_repeats);
-            for parcel in self.publisher.stamp((net.now, ledger), room, (stamp, end)) {
-                open.pool.insert(net, parcel.clone(), None);
+            let parcels = self.publisher.stamp((net.now, ledger), room, (stamp, end, later));
+            for parcel in parcels.iter().filter(|it| it.header.round == round) {
                 self.admission.stamped.add(period, parcel.bytes.len());
+            }
+            if let Some(voter) = tender_to {
+                return self.bidder.tender(cx, (spread, voter), &parcels);
+            }
+            let is_hasty = !parcels.is_empty() && haste.is_some_and(|it| it.is_direct);
+            for parcel in parcels {
+                open.pool.insert(net, parcel.clone(), None);
                 spread.publish(ledger, parcel);
             }
-            replica.plan_ends(cx);
+            if is_hasty {
+                replica.note_hasty_parcel(cx, round);
+            } else {
+                replica.plan_ends(cx);
+            }
         }
     }
 

@@ -42,6 +42,8 @@ const MOST_EARLY: u64 = MOST_UNSEALED + 4;
 const MOST_LAG: u64 = FASTEST as u64 + 1 + params::QUIET_BATCH;
 /// What waits for a round's end is signed this long before it, or as long after if the timer is late.
 const GRACE: Duration = Duration::from_millis(2);
+/// Where a lone voter sees to the rounds, a publisher signs no more often than this.
+pub(super) const DIRECT_PAUSE: Duration = Duration::from_millis(4);
 /// The pause before a faster tempo is asked for doubles with each fall, up to this many times.
 const MOST_DOUBLINGS: u32 = 7;
 
@@ -139,7 +141,7 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
 
 /// Whether every member and guest is heard and level, and the world keeps up. Otherwise rounds take whole periods,
 /// so that joining, catching up and every fault have the time that they are reckoned with.
-fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
+pub(super) fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
     let (net, head, window) = (&cx.net, replica.ledger().head, replica.window());
     let is_level = |link: &Link| link.heartbeat.head + MOST_LAG >= head;
     let is_well = |link: &Link| link.alive && link.heartbeat.flags.serving && is_level(link);
@@ -166,6 +168,15 @@ pub(super) struct Haste {
     pub is_due: bool,
     /// How long it takes to leave the uplink.
     lead: Duration,
+    /// A lone voter will see to its round, so nobody needs time to hear of its end.
+    pub is_direct: bool,
+}
+
+/// The haste of a [tender](super::tenders), or of a lone voter's own parcel. The last parcel was `signed` then.
+pub(super) fn direct_haste(cx: &Context, replica: &Replica, signed: Time) -> Haste {
+    let is_due = cx.net.now >= signed + DIRECT_PAUSE;
+    let clock = replica.clock().read(cx.net.now);
+    Haste { clock, grace: 0, is_due, lead: Duration::ZERO, is_direct: true }
 }
 
 /// The haste of what takes `lead` to leave, and may have been told to name no end. The last parcel was `signed` then.
@@ -193,13 +204,13 @@ pub(super) fn haste(
         // An end may be on its way here, and each round after that may last only a path's time.
         let ahead = lead.div_duration_f64(path.max(interval)).ceil() as u64;
         let round = (current + ahead).max(round + u64::from(is_unnamed(current)));
-        Some(Haste { clock: (round, fraction), grace: 0, is_due: true, lead })
+        Some(Haste { clock: (round, fraction), grace: 0, is_due: true, lead, is_direct: false })
     } else {
         let (then, grace) = clock.read(clock.end_of(round - 1) + GRACE);
         let grace = if then == round && window.open(round - 1).is_some() { grace } else { 0 };
         // What goes well before the round's end is the surer to arrive in time.
         let is_due = is_unnamed(round) || is_paced || clock.end_of(round) <= net.now + GRACE;
-        Some(Haste { clock: (round, fraction), grace, is_due, lead })
+        Some(Haste { clock: (round, fraction), grace, is_due, lead, is_direct: false })
     }
 }
 
@@ -208,13 +219,16 @@ impl Haste {
     /// seats wait for it as long as they would with no tempo.
     pub fn end_of(self, cx: &Context, replica: &Replica, round: Round) -> Option<End> {
         let (net, clock, open) = (&cx.net, replica.clock(), replica.window().open(round)?);
-        let (mut end, heard) = (clock.end_of(round), net.now + self.lead + cx.timing.longest_path);
+        let path = if self.is_direct { Duration::ZERO } else { cx.timing.longest_path };
+        let (mut end, heard) = (clock.end_of(round), net.now + self.lead + path);
         // Another publisher may have named a late end, since it misjudges its paths.
         if is_calm(cx, replica, round) {
             // The ends that are left share the rest of the period evenly.
             let last = replica.last_busy_end(round);
             let rest = end.since(last).min(net.round) / (u32::from(open.credit) + 1);
-            end = end.min(heard.max(last + rest));
+            // The voter paces the rounds that tenders end.
+            let is_tender = self.is_direct && replica.lone_voter(cx) != Some(cx.me);
+            end = end.min(if is_tender { heard } else { heard.max(last + rest) });
         }
         Some(clock.name(end))
     }

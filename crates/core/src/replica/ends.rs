@@ -53,6 +53,7 @@ impl Replica {
         for open in self.window.touched_mut().filter(|it| it.round >= current && is_untouched(it)) {
             open.ended = None;
         }
+        self.plan_lone_votes(cx);
     }
 
     /// When the last round with parcels before this one ends or ended.

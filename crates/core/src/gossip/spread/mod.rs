@@ -27,10 +27,12 @@ use crate::gossip::proximity::Proximity;
 use crate::gossip::push::Gossip;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
+use crate::net::link::LinkId;
 use crate::params::FULL_MESH;
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
 use crate::types::{Contact, PeerId, Round, Time};
+use crate::wire::Message;
 
 /// How many parcels a peer names to a neighbour that has restarted, in each period. They fit a datagram.
 const MOST_BRIEFED: usize = 128;
@@ -143,6 +145,11 @@ impl Spread {
     pub fn publish(&mut self, ledger: &Ledger, parcel: Arc<Parcel>) {
         self.flood_guard.weigh(ledger, &parcel);
         self.gossip.publish(parcel);
+    }
+
+    /// See [`Gossip::send_surely`].
+    pub fn send_surely(&mut self, net: &mut Net, id: LinkId, message: Message) {
+        self.gossip.send_surely(net, id, message);
     }
 
     pub fn send_own(&mut self, net: &mut Net, ledger: &Ledger, hubs: &Hubs) {

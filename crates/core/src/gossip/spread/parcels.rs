@@ -69,6 +69,33 @@ impl Spread {
         self.on_ball(cx, replica, from, ball, &[]);
     }
 
+    /// Takes the version of a guest's tender that this peer has chosen, and sends it to everyone. Returns whether it was kept.
+    pub fn place(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        bytes: &[u8],
+    ) -> bool {
+        let kept = |replica: &Replica| {
+            let Header { round, name, .. } = Header::peek(bytes).ok()?;
+            replica
+                .window()
+                .open(round)?
+                .pool
+                .spreadable(name)
+                .filter(|it| it.bytes == bytes)
+                .cloned()
+        };
+        if kept(replica).is_some() {
+            return false;
+        }
+        self.on_ball(cx, replica, (from, None), (0, bytes), &[]);
+        let Some(parcel) = kept(replica) else { return false };
+        self.gossip.push_placed(&mut cx.net, parcel, replica.ledger().roster.listed());
+        true
+    }
+
     /// `authentic` are parcels whose signatures have been checked already.
     pub fn on_ball(
         &mut self,

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::council::window::RECENT_ROUNDS;
 use crate::gossip::repair::hedged_holders;
 use crate::net::link::LinkId;
+use crate::net::pacer::SPARE_BACKLOG;
 use crate::params::{PROOF_PUSHES, PROOFS_ASKED};
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
@@ -23,7 +24,8 @@ const SPARING_LOSS: f64 = 0.025;
 impl Spread {
     /// Pushes the proofs whose sets are now here: to its children and, unless most peers have them from their own
     /// hubs, to near listeners and a few links anywhere.
-    pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
+    pub fn push_proofs(&mut self, cx: &mut Context, replica: &mut Replica) {
+        let is_lone_voter = replica.lone_voter(cx) == Some(cx.me);
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
         let (ledger, _, window) = replica.split();
@@ -37,6 +39,13 @@ impl Spread {
             };
             let lacks =
                 |&id: &LinkId| net.get(id).is_some_and(|it| it.alive) && !open.is_held_by(net, id);
+            // Every guest's events wait for this one packet.
+            if is_lone_voter && !proof.statement.is_quiet() && net.backlog() < SPARE_BACKLOG {
+                for id in Vec::from_iter(net.places().filter(lacks)) {
+                    self.gossip.send_surely(net, id, Message::Proof(proof.sum().clone()));
+                }
+                continue;
+            }
             let mut targets = Vec::from_iter(net.places().filter(|id| lacks(id) && net[*id].child));
             if !is_from_hub {
                 // Every seat of a world with a tempo has had the votes or a certificate from the others.
