@@ -72,6 +72,7 @@ impl Replica {
         let interval = cx.net.round / (u32::from(self.ledger.tempo.allowed) + 1);
         let round_trip = cx.timing.longest_path + cx.timing.brisk_age();
         for open in self.window.touched_mut() {
+            open.seat.iter_mut().for_each(|seat| seat.is_alone = true);
             let Some(age) = &mut open.brisk_age else { continue };
             let end = open.ended.unwrap_or_else(|| self.clock.end_of(open.round));
             let place = announced.iter().position(|it| it.0 == open.round);

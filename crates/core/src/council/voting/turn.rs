@@ -114,6 +114,11 @@ impl Voting {
         for (round, carrier) in riders {
             ballot::ride(window, &mut cx.stopwatch.stages, round, carrier);
         }
+        Self::log_votes(cx, window, restart);
+    }
+
+    /// Gives the log the votes that it lacks.
+    pub fn log_votes(cx: &mut Context, window: &mut Window, restart: &mut Restart) {
         let unsealed = window.touched_mut().filter(|it| it.proof.is_none());
         for note in unsealed.filter_map(|it| it.seat.as_mut()?.note()) {
             restart.log_votes(&mut cx.log, &mut cx.net, note);
