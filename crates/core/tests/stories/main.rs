@@ -75,6 +75,7 @@ mod steps;
 mod stragglers;
 mod surrounded;
 mod tempo;
+mod tenders;
 mod tentative;
 mod trailing;
 mod updates;

@@ -17,7 +17,7 @@ use crate::steps::{pass_checkpoint, status};
 use crate::village::{Village, identity};
 
 /// A world whose members have had time to say what they can afford.
-fn brisk_world(size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
+pub fn brisk_world(size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
     let mut village = Village::with_settings(size, |it| {
         it.ends_early = Some(true);
         prepare(it);
@@ -35,7 +35,7 @@ fn early_rounds(village: &mut Village, index: usize) -> u64 {
 }
 
 /// How many milliseconds a call takes to be accepted.
-fn answer_ms(village: &mut Village, index: usize, payload: Vec<u8>) -> u32 {
+pub fn answer_ms(village: &mut Village, index: usize, payload: Vec<u8>) -> u32 {
     let ticket = village.publish(index, payload).unwrap();
     let is_answered = |_: &u32| {
         village.run(0.001);
@@ -498,7 +498,7 @@ fn run_at_random(seed: u64) -> (u64, usize) {
 }
 
 /// Ends every fault.
-fn calm(village: &mut Village) {
+pub fn calm(village: &mut Village) {
     village.cut.clear();
     village.far.clear();
     let size = village.houses.len();
