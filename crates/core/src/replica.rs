@@ -5,10 +5,10 @@
 mod ends;
 mod lone;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::lone::Lone;
 use crate::chain::block::Block;
 use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
@@ -40,6 +40,14 @@ pub(crate) struct Replica {
     last_busy_end: Time,
     lone: Lone,
     forecheck: Forecheck,
+}
+
+/// What a [lone] voter paces its votes by.
+#[derive(Default)]
+struct Lone {
+    patient_until: Time,
+    /// The latest rounds whose ends the guests learn from this peer, and when it first sent them one.
+    announced: VecDeque<(Round, Time)>,
 }
 
 impl Replica {

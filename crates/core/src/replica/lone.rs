@@ -3,24 +3,15 @@
 //! Its guests send it [tenders](crate::publish), which it can put in a later round. So it waits for no parcel,
 //! and only paces its rounds. It is *patient*, and waits as any seat does, while a guest may sign for one round alone.
 
-use std::collections::VecDeque;
-
-use super::Replica;
+use super::{Lone, Replica};
 use crate::context::Context;
 use crate::params::{TENDERED, WINDOW};
 use crate::timeouts;
-use crate::types::{PeerId, Round, Time};
+use crate::types::{PeerId, Round};
 
 /// No more rounds with parcels than this are voted on in a round trip. The other rounds of a tender allow for the
 /// end of a period, and for jitter.
 const ROUNDS_PER_TRIP: usize = TENDERED as usize - 2;
-
-#[derive(Default)]
-pub(super) struct Lone {
-    patient_until: Time,
-    /// The latest rounds whose ends the guests learn from this peer, and when it first sent them one.
-    announced: VecDeque<(Round, Time)>,
-}
 
 impl Replica {
     /// The only voter of a world with a tempo and with guests. A founder whose guests have yet to be seated is none.

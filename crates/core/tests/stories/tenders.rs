@@ -35,7 +35,8 @@ fn a_guest_waits_for_one_round_trip_and_the_voter_for_none() {
     assert_nothing_was_late(&mut village);
 }
 
-/// The guests make 400 calls a second, which is five times as many as there may be rounds.
+/// The guests make 400 calls a second, which is five times as many as there may be rounds. At first the voter
+/// spends the ends that it has saved, and then waits for the guests to hear of those.
 #[test]
 fn busy_guests_wait_for_a_round_trip_and_the_voters_pace() {
     let (mut village, mut open) = (hosted(5), Vec::new());
@@ -46,7 +47,8 @@ fn busy_guests_wait_for_a_round_trip_and_the_voters_pace() {
         }
         village.run(0.001);
         open.retain(|(guest, ticket, _)| !village.houses[*guest].answers.contains_key(ticket));
-        assert!(open.iter().all(|it| step - it.2 < 65), "{open:?} at {step}");
+        let most_ms = if step < 200 { 85 } else { 65 };
+        assert!(open.iter().all(|it| step - it.2 < most_ms), "{open:?} at {step}");
     }
     assert_nothing_was_late(&mut village);
 }

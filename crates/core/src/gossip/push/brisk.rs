@@ -7,14 +7,14 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Ball, Gossip};
+use super::{Ball, Gossip, SecondCopy};
 use crate::chain::parcel::Parcel;
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::net::pacer::{PACKET_OVERHEAD_BYTES, RELAY_BACKLOG, SPARE_BACKLOG};
 use crate::net::uplink::unpack_rate;
 use crate::params;
-use crate::types::{PeerId, Time};
+use crate::types::Time;
 use crate::wire::{Frame, Message};
 
 /// A parcel goes twice if this share of packets has lately been lost, and its publisher's take under this share of the line.
@@ -27,13 +27,6 @@ const SECOND_COPY_AFTER: Duration = Duration::from_millis(1);
 const SLOW_PUSH: Duration = Duration::from_millis(4);
 /// A helper's line is at least so many times as fast.
 const HELPERS_SPEED: f64 = 3.0;
-
-/// What is to go again.
-pub(super) enum SecondCopy {
-    /// To every neighbour.
-    Parcel(Arc<Parcel>),
-    Message(PeerId, Message),
-}
 
 fn time_to_push(net: &Net, bytes: usize) -> Duration {
     net.uplink.time_to_send((bytes + PACKET_OVERHEAD_BYTES) * net.neighbours.len())
