@@ -69,7 +69,9 @@ impl Prediction {
         let (time_ms, position) = (millis(self.base.time), self.base.position + self.moves);
         let call =
             Call { rule, player: Some(player), time_ms, position, topic: replica.topic.as_ref() };
-        let ran = call.run(rules, &mut self.state, Limits { steps, ..Limits::RULE });
+        let limits = replica.head.pools.share.limits();
+        let ran =
+            call.run(rules, &mut self.state, Limits { steps: steps.min(limits.steps), ..limits });
         RULE_STEPS + ran.map_or(steps, |it| it.steps)
     }
 

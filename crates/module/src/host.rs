@@ -233,8 +233,7 @@ impl Host {
         if is_late && bytes > old {
             let advice = if row.is_some() { "Split its rows" } else { "Make it a table" };
             return Err(bad(format_args!(
-                "{field:.80} may not grow to {} kB in a rule that has taken over half of its steps. {advice}, or spread the work over timers",
-                bytes / 1000
+                "{field:.80} may not grow to {bytes} bytes in a rule that has taken over half of its steps. {advice}, or spread the work over timers"
             )));
         }
         Ok(())
@@ -267,7 +266,7 @@ impl Host {
                         "{field:.80} is too large for one entry. Make it a table"
                     )));
                 }
-                if d as usize > LARGE_VALUE_BYTES {
+                if d as usize > self.left.large_value_bytes() {
                     self.check_growth(guest, (field, row), d as usize)?;
                 }
                 let value = guest.take(c, d)?;
