@@ -193,7 +193,7 @@ impl Replica {
 
     /// Steers the clock by the neighbours' offsets. A world with a tempo needs it as exact as its paths allow.
     pub fn steer_clock(&mut self, now: Time, offsets: impl Iterator<Item = i64>, path: Duration) {
-        self.clock.steer(now, offsets, (self.ledger.tempo.allowed > 0).then_some(path / 8));
+        self.clock.steer(now, offsets, (self.ledger.pace() > 0).then_some(path / 8));
         self.settle_clock(now);
     }
 

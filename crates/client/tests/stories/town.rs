@@ -159,7 +159,7 @@ impl House {
 
     fn tell_gateway(&mut self, now: Time, address: Address) {
         self.peer.want_signed_heads(now, self.gateway.stats().of_topics > 0);
-        self.peer.wait_for_slow_client(self.gateway.has_slow_client());
+        self.peer.note_clients(self.gateway.stats().connections, self.gateway.has_slow_client());
         self.peer.announce_gateway(address.to_string().into());
         let (status, histories) = (self.peer.status(now), self.peer.histories());
         let standing = Standing {

@@ -16,7 +16,7 @@ const REMEMBERED: Duration = Duration::from_secs(7);
 impl Peer {
     /// Tells its links where this peer serves clients. Call it every 2 s. The core does not read the address.
     pub fn announce_gateway(&mut self, address: Bytes) {
-        self.cx.serves_clients = true;
+        self.cx.is_gateway = true;
         if self.ledger().is_some() {
             let (net, frame) = (&mut self.cx.net, Frame::Message(Message::Gateway(address)));
             let alive = Vec::from_iter(net.links().filter(|it| it.1.alive).map(|it| it.0));

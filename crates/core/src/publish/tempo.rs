@@ -32,7 +32,7 @@ const PROCESSOR_SHARE: f64 = 0.4;
 const SEAT_COST: Duration = Duration::from_micros(160);
 /// Beyond this part of a period, a path leaves no time for an early end.
 const LONGEST_PATH: f64 = 0.6;
-/// A peer that serves clients, or whose world signs heads for them, asks for no more than this, since a browser checks each round's proof.
+/// A peer that has clients, or whose world signs heads for them, asks for no more than this, since a browser checks each round's proof.
 const FASTEST_FOR_CLIENTS: u8 = 3;
 /// No round ends early while this many are open and over, so that most of the window is left for a stall.
 const MOST_UNSEALED: u64 = WINDOW / 4;
@@ -111,7 +111,10 @@ fn is_rushed(cx: &Context, replica: &Replica) -> bool {
 /// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.
 fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let (net, seats) = (&cx.net, ledger.term(ledger.head + 1).council.len());
-    let has_clients = cx.serves_clients || ledger.head < ledger.topics.signed_until;
+    // A gateway that is alone may have its first client at any time.
+    let has_clients = cx.has_clients
+        || (cx.is_gateway && net.neighbours.is_empty())
+        || ledger.head < ledger.topics.signed_until;
     // More rounds make a longer history, and a member that is alone cannot measure the line that will have to serve it.
     let is_alone = net.neighbours.is_empty() && !has_clients;
     if is_alone
@@ -187,7 +190,7 @@ pub(super) fn haste(
     (gossip, bytes, signed): (&Gossip, usize, Time),
 ) -> Option<Haste> {
     let (net, clock, window) = (&cx.net, replica.clock(), replica.window());
-    let (allowed, path) = (replica.ledger().tempo.allowed, cx.timing.longest_path);
+    let (allowed, path) = (replica.ledger().pace(), cx.timing.longest_path);
     let (interval, current) = (net.round / (u32::from(allowed) + 1), clock.read(net.now).0);
     let is_unnamed = |round| window.open(round).is_some_and(|it| !it.has_substance());
     // Seats wait for no copy that has to be asked for.
@@ -237,5 +240,5 @@ impl Haste {
 /// When to sign what waits for the `end` of its round.
 pub(super) fn signing_time(cx: &Context, replica: &Replica, end: Time) -> Time {
     let early = Time(end.0.saturating_sub(GRACE.as_micros() as u64));
-    if replica.ledger().tempo.allowed > 0 && early > cx.net.now { early } else { end }
+    if replica.ledger().pace() > 0 && early > cx.net.now { early } else { end }
 }

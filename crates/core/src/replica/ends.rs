@@ -25,7 +25,7 @@ impl Replica {
     pub fn plan_ends(&mut self, cx: &Context) {
         let (ledger, mut cuts) = (&self.ledger, Vec::new());
         let mut tempo = ledger.tempo;
-        let (is_brisk, has_credit) = (tempo.allowed > 0, tempo.credit() > 0);
+        let (is_brisk, has_credit) = (ledger.pace() > 0, tempo.credit() > 0);
         if tempo == Default::default() {
             return;
         }

@@ -18,7 +18,7 @@ impl Replica {
     pub fn lone_voter(&self, cx: &Context) -> Option<PeerId> {
         let ledger = &self.ledger;
         let [first, last] = [1, WINDOW].map(|ahead| &ledger.term(ledger.head + ahead).council);
-        let is_lone = ledger.tempo.allowed > 0
+        let is_lone = ledger.pace() > 0
             && (first.len(), last.len()) == (1, 1)
             && first.id(0) == last.id(0)
             && ledger.members() > 1
@@ -60,7 +60,7 @@ impl Replica {
             return;
         }
         let (is_patient, Lone { announced, .. }) = (!self.votes_at_once(cx), &self.lone);
-        let interval = cx.net.round / (u32::from(self.ledger.tempo.allowed) + 1);
+        let interval = cx.net.round / (u32::from(self.ledger.pace()) + 1);
         let round_trip = cx.timing.longest_path + cx.timing.brisk_age();
         for open in self.window.touched_mut() {
             open.seat.iter_mut().for_each(|seat| seat.is_alone = true);

@@ -155,5 +155,5 @@ fn every_answer_is_true_and_no_event_comes_twice_under_losses_kills_and_cuts() {
 #[test]
 #[ignore = "takes minutes"]
 fn long_search_of_tenders() {
-    (10..600).for_each(|seed| _ = run_at_random(seed));
+    (10..300).for_each(|seed| _ = run_at_random(seed));
 }

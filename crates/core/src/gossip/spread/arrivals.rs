@@ -52,7 +52,7 @@ impl Spread {
         // The first parcel of a round may name an end that is about to come.
         let is_first =
             |it: Header| state.0.window().open(it.round).is_some_and(|it| it.pool.count() == 0);
-        if state.0.ledger().tempo.allowed > 0 && Header::peek(parcel).is_ok_and(is_first) {
+        if state.0.ledger().pace() > 0 && Header::peek(parcel).is_ok_and(is_first) {
             cx.ticks.by(cx.net.now);
         }
         let start = self.arrivals.parcels.len();
