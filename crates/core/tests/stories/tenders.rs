@@ -125,6 +125,8 @@ fn run_at_random(seed: u64) -> usize {
                 );
                 !is_refused && !house.answers.contains_key(ticket)
             });
+            // The next run uses the same tickets.
+            village.houses.iter_mut().for_each(|it| it.expired = Some(Vec::new()));
         }
     }
     village.censor = None;
