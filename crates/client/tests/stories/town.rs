@@ -257,6 +257,11 @@ impl Town {
         self.run_until(|it| it.houses[0].peer.status(it.now).phase == Phase::Live);
     }
 
+    /// Starts a house that serves no client again, as after a power cut.
+    pub fn restart(&mut self, index: usize) {
+        self.houses[index] = self.house(index, self.houses[index].log.clone(), false);
+    }
+
     /// Has the first house go on alone.
     pub fn recover(&mut self) {
         self.houses.iter_mut().enumerate().for_each(|(index, it)| it.is_down = index > 0);
