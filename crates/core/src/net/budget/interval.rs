@@ -161,16 +161,18 @@ mod tests {
     #[test]
     fn a_new_load_gets_half_the_rounds_at_the_first_sign_of_a_queue_and_all_of_them_on_idle_machines()
      {
-        let most_skipped = |bytes, wait_rounds| {
+        let skipped = |bytes, wait_rounds| {
             let mut interval = Interval::default();
             let review = |_| {
                 interval.review(Pace { usual: interval.wanted(), wait_rounds, bytes, ..LOAD });
                 interval.skipped
             };
-            (0..50).map(review).max().unwrap()
+            Vec::from_iter((0..100).map(review))
         };
         // What the median simulated peer sees, among 240 on one machine and with a machine of its own.
-        assert_eq!([most_skipped(7600.0, 0.0095), most_skipped(24e3, 0.01)], [8, 0]);
+        let (queued, idle) = (skipped(7600.0, 0.0095), skipped(24e3, 0.01));
+        assert!(queued[1..12] == [8; 11] && queued[60..] == [2; 40], "{queued:?}");
+        assert_eq!(idle, [0; 100]);
         for lie in [0, u8::MAX] {
             assert!(run(1, lie, |_| 0.5).iter().all(|&it| it == 0));
         }
