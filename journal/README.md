@@ -902,3 +902,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
 - [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
+- [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced

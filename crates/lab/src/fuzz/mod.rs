@@ -56,7 +56,7 @@ pub struct FuzzArgs {
     /// Make every seed such an ambush among about 400 peers, whose hubs work in two shifts.
     #[arg(long, group = "kind")]
     two_shifts: bool,
-    /// Make every seed a change of the named voters, among liars and faults.
+    /// Make every seed a change of the named voters, among liars and faults, and name those that the liars split.
     #[arg(long, group = "kind")]
     namings: bool,
     /// Give a seed up after this much real time, which counts as a failure.
@@ -163,6 +163,12 @@ impl FuzzArgs {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Excused(it @ (Excuse::Rollbacks | Excuse::Amnesia)) if self.old_disks => {
                     println!("seed {seed} was excused: {peers} peers, {it:?}");
+                    return Some(outcome);
+                }
+                Outcome::Excused(Excuse::Liars) if self.namings => {
+                    println!(
+                        "seed {seed} was excused: {peers} peers, and a council with too many liars"
+                    );
                     return Some(outcome);
                 }
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
