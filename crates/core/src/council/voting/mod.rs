@@ -79,7 +79,7 @@ impl Voting {
             resigned_until: now,
             busy_round: Round(0),
             put_off: Vec::new(),
-            is_asked_to_hold: false,
+            is_asked_to_hold: true,
             holds_from: Round(0),
             backed: Vec::new(),
         }
