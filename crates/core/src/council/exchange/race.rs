@@ -94,7 +94,7 @@ impl Count {
         &mut self,
         (net, notary): (&Net, &mut Notary),
         (term, statement): (&Term, &Statement),
-        record: &mut Record,
+        (record, seats_patience): (&mut Record, Duration),
     ) -> Option<Sum> {
         let (council, thresholds) = (&term.council, term.council.thresholds());
         if let Some(race) = self.race.as_mut().filter(|it| !it.is_over)
@@ -116,9 +116,11 @@ impl Count {
             return None;
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
+        // A seat that hears nothing for too long gives the attempt up, and the round would be contested.
+        let longest = waits(LONGEST_PATIENCE_ROUNDS).min(seats_patience / 2);
         let patience = record.lag.max(net.round) + waits(LAG_MARGIN_ROUNDS);
         let keeps = record.keeps(statement.round) && !self.certified;
-        let deadline = keeps.then(|| net.now + patience.min(waits(LONGEST_PATIENCE_ROUNDS)));
+        let deadline = keeps.then(|| net.now + patience.min(longest));
         let begun = Race {
             began: net.now,
             has_backers: false,
@@ -133,8 +135,7 @@ impl Count {
             if race.deadline.is_none() {
                 record.lag = lag.max(record.lag - record.lag / LAG_MEMORY_ROUNDS);
             }
-            race.deadline =
-                race.deadline.map(|it| it.max(race.began + waits(LONGEST_PATIENCE_ROUNDS)));
+            race.deadline = race.deadline.map(|it| it.max(race.began + longest));
         }
         let is_fast = thresholds.is_fast(turnout);
         let sum = is_fast.then(|| self.tally.certificate(Step::Fast, council, notary))??;

@@ -126,7 +126,7 @@ impl Voting {
 
     /// The certificates that it has newly added up as a collector. Each goes to [`on_own`](Self::on_own).
     pub fn collect(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Arc<Sum>> {
-        self.exchange.collect(&mut cx.net, ledger, &mut cx.notary)
+        self.exchange.collect(&mut cx.net, ledger, &mut cx.notary, cx.timing.patience)
     }
 
     pub fn on_own(&mut self, cx: &Context, ledger: &Ledger, certificate: &Sum) {
