@@ -26,8 +26,7 @@ use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
 use crate::types::stats::quantile;
-use crate::types::{LedgerVersion, PeerId, Phase, Position, Post, Refused, Round, Ticket, Time};
-use crate::wire::Tender;
+use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
@@ -50,8 +49,8 @@ pub(crate) struct Publishing {
     admission: Admission,
     clients: ClientShares,
     tempo: Tempo,
-    bidder: Bidder,
-    placer: Placer,
+    pub bidder: Bidder,
+    pub placer: Placer,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -214,11 +213,6 @@ impl Publishing {
         self.change(cx, replica, wish);
     }
 
-    /// See [`Placer::on_tender`].
-    pub fn on_tender(&mut self, cx: &mut Context, replica: &Replica, from: PeerId, tender: Tender) {
-        self.placer.on_tender(cx, replica, from, tender);
-    }
-
     /// Answers every open call with `Unknown`.
     pub fn give_up(&mut self, net: &mut Net) {
         self.publisher.give_up(net);
@@ -300,7 +294,7 @@ impl Publishing {
         // A guest that is not well, or has yet to hear of the tempo, signs plain parcels unannounced.
         let current = replica.clock().read(cx.net.now).0;
         if replica.lone_voter(cx) != Some(cx.me) || !tempo::is_calm(cx, replica, current) {
-            replica.be_patient(cx);
+            replica.be_patient(cx, timeouts::LONE_PATIENCE);
         }
         self.placer.place(cx, replica, spread);
         self.bidder.repeat(cx, replica, spread);
@@ -414,13 +408,19 @@ impl Publishing {
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
         let voter = tenders::voter(cx, replica);
-        let tender_to = voter.filter(|_| self.publisher.fits(TENDER_ROOM));
-        if tender_to.is_none()
-            && (voter.is_some_and(|it| !self.bidder.ask_for_patience(cx, spread, it))
-                || self.publisher.has_tender())
-        {
-            return;
+        let (fits, placed) =
+            (voter.is_some() && self.publisher.fits(TENDER_ROOM), self.bidder.last_placed());
+        if let Some(voter) = voter.filter(|_| !fits) {
+            self.bidder.ask_for_patience(cx, spread, voter);
         }
+        let tender_to = match placed {
+            Some(round) if voter.is_none() || self.bidder.has_patient_voter(cx.net.now) => {
+                self.publisher.stamp_from(round);
+                None
+            }
+            _ if fits && !self.bidder.is_unanswered() => voter,
+            _ => return,
+        };
         let haste = if tender_to.is_some() || (may_name_end && replica.votes_at_once(cx)) {
             let haste = tempo::direct_haste(cx, replica, self.stamped);
             if !haste.is_due {

@@ -6,7 +6,8 @@
 //! the first of them that it has not voted on, and sends that version to everyone. All versions have one sequence
 //! number, so the ledger counts at most one, whatever the voter does.
 //!
-//! What does not fit a tender is signed for one round, once the guest has asked the voter to wait for such parcels.
+//! What does not fit a tender is signed for one round, once the voter has promised to wait for such *plain* parcels.
+//! While that promise lasts, all guests publish as they would among several voters.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,26 +26,28 @@ use crate::wire::{Message, Tender};
 
 /// So many bytes of items fit one datagram with all the signatures of a tender.
 pub(super) const TENDER_ROOM: usize = 560;
-/// A guest sends a tender again so often at most, until the voter has sent it back.
-const REPEATS: u32 = 4;
-/// What it allows on top of a round trip, for jitter and a late timer.
+/// What a guest allows on top of a round trip, for jitter and a late timer.
 const MARGIN: Duration = Duration::from_millis(5);
+/// A promise of patience and the last parcel that relies on it take under this many periods to travel.
+const TRAVEL_PERIODS: u8 = 2;
 /// How many of one guest's tenders may wait for an earlier one.
 const MOST_WAITING: usize = 32;
 
 /// A guest's part.
 #[derive(Default)]
-pub(super) struct Bidder {
+pub(crate) struct Bidder {
     /// The tenders that the voter has not been seen to place.
     open: Vec<Sent>,
-    /// The voter waits for plain parcels that are signed between these times.
-    patience: (Time, Time),
+    last_placed: Round,
+    /// The voter waits for the plain parcels that are signed before this, and may be asked again from then.
+    patient_until: Time,
+    next_request: Time,
 }
 
 struct Sent {
     header: Header,
     tender: Tender,
-    repeats: u32,
+    is_repeated: bool,
     due: Time,
 }
 
@@ -75,7 +78,7 @@ impl Bidder {
         let tender = Tender { parcel: first.bytes.clone(), later };
         spread.send_surely(&mut cx.net, voter, Message::Tender(tender.clone()));
         let due = answer_time(cx, voter);
-        self.open.push(Sent { header: first.header, tender, repeats: 0, due });
+        self.open.push(Sent { header: first.header, tender, is_repeated: false, due });
     }
 
     /// Sends again the tenders that the voter should have placed by now.
@@ -84,47 +87,68 @@ impl Bidder {
         self.open.retain_mut(|sent| {
             let Header { name: ParcelId { slot, .. }, sequence, .. } = sent.header;
             let mut pooled = replica.window().touched().flat_map(|it| parcels_of(it, slot));
-            let is_placed = pooled.any(|it| it.sequence == sequence)
+            let placed = pooled.find(|it| it.sequence == sequence);
+            self.last_placed = placed.map_or(self.last_placed, |it| it.round.max(self.last_placed));
+            let is_placed = placed.is_some()
                 || sequence.wrapping_sub(replica.ledger().account(slot).sequence).cast_signed() < 0;
-            let Some(voter) = voter.filter(|_| !is_placed && sent.repeats < REPEATS) else {
+            let is_over = replica.ledger().head >= sent.header.round + (TENDERED - 1);
+            let Some(voter) = voter.filter(|_| !is_placed && !is_over) else {
                 return false;
             };
             if sent.due <= cx.net.now {
                 spread.send_surely(&mut cx.net, voter, Message::Tender(sent.tender.clone()));
-                (sent.repeats, sent.due) = (sent.repeats + 1, answer_time(cx, voter));
+                (sent.is_repeated, sent.due) = (true, answer_time(cx, voter));
             }
             cx.ticks.by(sent.due);
             true
         });
     }
 
-    /// Whether a plain parcel may be signed now. It asks the voter to wait for those, and the rounds that the voter
-    /// has ended until it hears that are known here a round trip later.
-    pub fn ask_for_patience(
-        &mut self,
-        cx: &mut Context,
-        spread: &mut Spread,
-        voter: LinkId,
-    ) -> bool {
-        let ((since, until), now) = (self.patience, cx.net.now);
-        let lease = cx.net.duration(timeouts::LONE_PATIENCE) / 2;
-        if until.since(now) < lease / 2 {
-            let since = if now < until { since } else { answer_time(cx, voter) };
-            self.patience = (since, now + lease);
-            spread.send_surely(&mut cx.net, voter, Message::AskPatience);
+    /// Whether a tender is overdue. If that is lost, no call is signed again until the rounds of all those behind it
+    /// have passed, so no more should follow.
+    pub fn is_unanswered(&self) -> bool {
+        self.open.iter().any(|it| it.is_repeated)
+    }
+
+    /// Whether the voter has promised to wait for plain parcels. They then take a path less than tenders.
+    pub fn has_patient_voter(&self, now: Time) -> bool {
+        now < self.patient_until
+    }
+
+    /// The last round in which the voter has put a tender, unless it has yet to place one. A plain parcel for an earlier
+    /// round would be void.
+    pub fn last_placed(&self) -> Option<Round> {
+        self.open.is_empty().then_some(self.last_placed)
+    }
+
+    /// Asks the voter to wait for plain parcels, unless it has lately promised that.
+    pub fn ask_for_patience(&mut self, cx: &mut Context, spread: &mut Spread, voter: LinkId) {
+        if self.patient_until.since(cx.net.now) < cx.net.duration(timeouts::ASKED_PATIENCE) / 2 {
+            if cx.net.now >= self.next_request {
+                spread.send_surely(&mut cx.net, voter, Message::AskPatience);
+                self.next_request = answer_time(cx, voter);
+            }
+            cx.ticks.by(self.next_request);
         }
-        if now < self.patience.0 {
-            cx.ticks.by(self.patience.0);
+    }
+
+    /// Takes a peer's word that it will wait for plain parcels for so many periods.
+    pub fn on_patient(&mut self, cx: &mut Context, replica: &Replica, from: PeerId, periods: u8) {
+        if replica.lone_voter(cx) == Some(from) {
+            let left = cx.net.round * periods.saturating_sub(TRAVEL_PERIODS).into();
+            self.patient_until = cx.net.now + left;
+            cx.ticks.by(cx.net.now);
         }
-        now >= self.patience.0
     }
 }
 
 /// The voter's part.
 #[derive(Default)]
-pub(super) struct Placer {
+pub(crate) struct Placer {
     /// The tenders that it has yet to place, with their senders.
     waiting: Vec<(PeerId, Header, Tender)>,
+    /// When it may next tell all guests that it is patient.
+    next_promise: Time,
 }
 
 impl Placer {
@@ -148,6 +172,32 @@ impl Placer {
         }
     }
 
+    /// Takes a member's request to wait for plain parcels.
+    pub fn on_request(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        spread: &mut Spread,
+        from: PeerId,
+    ) {
+        if replica.lone_voter(cx) == Some(cx.me) && replica.ledger().roster.find(from).is_some() {
+            replica.be_patient(cx, timeouts::ASKED_PATIENCE);
+            self.promise(cx, replica, spread);
+        }
+    }
+
+    /// Tells all guests for how long it will wait for plain parcels, if that is of any use to them.
+    fn promise(&mut self, cx: &mut Context, replica: &Replica, spread: &mut Spread) {
+        let net = &mut cx.net;
+        let periods = replica.patient_until().since(net.now).div_duration_f64(net.round) as u8;
+        if periods > TRAVEL_PERIODS && net.now >= self.next_promise {
+            self.next_promise = net.now + net.round / 2;
+            for id in Vec::from_iter(net.links().filter(|it| it.1.alive).map(|it| it.0)) {
+                spread.send_surely(net, id, Message::Patient(periods));
+            }
+        }
+    }
+
     /// Places the tenders whose turn has come, and forgets those whose turn or whose rounds have passed.
     pub fn place(&mut self, cx: &mut Context, replica: &mut Replica, spread: &mut Spread) {
         let mut waiting = std::mem::take(&mut self.waiting);
@@ -168,6 +218,7 @@ impl Placer {
                 0 if let Some(bytes) = version(&tender, header, round) => {
                     if spread.place(cx, replica, from, &bytes) {
                         replica.note_hasty_parcel(cx, round);
+                        self.promise(cx, replica, spread);
                     }
                 }
                 0 => cx.net.counters.dropped_malformed += 1,

@@ -6,8 +6,8 @@
 use super::{Lone, Replica};
 use crate::context::Context;
 use crate::params::{TENDERED, WINDOW};
-use crate::timeouts;
-use crate::types::{PeerId, Round};
+use crate::timeouts::Timeout;
+use crate::types::{PeerId, Round, Time};
 
 /// No more rounds with parcels than this are voted on in a round trip. The other rounds of a tender allow for the
 /// end of a period, and for jitter.
@@ -40,8 +40,12 @@ impl Replica {
     }
 
     /// Has it wait for parcels for a while, if it is a lone voter or becomes one.
-    pub fn be_patient(&mut self, cx: &Context) {
-        self.lone.patient_until = cx.net.now + cx.net.duration(timeouts::LONE_PATIENCE);
+    pub fn be_patient(&mut self, cx: &Context, span: Timeout) {
+        self.lone.patient_until = self.lone.patient_until.max(cx.net.now + cx.net.duration(span));
+    }
+
+    pub fn patient_until(&self) -> Time {
+        self.lone.patient_until
     }
 
     /// It has put a parcel in a round, and no guest will have heard of that parcel's end in time.

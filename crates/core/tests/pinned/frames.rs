@@ -154,7 +154,7 @@ fn of_the_list() -> Vec<Message> {
 
 fn of_a_lone_voter() -> Vec<Message> {
     let tender = Tender { parcel: Bytes::from_static(b"parcel"), later: vec![(2, SIGNATURE)] };
-    vec![Message::Tender(tender), Message::AskPatience]
+    vec![Message::Tender(tender), Message::AskPatience, Message::Patient(20)]
 }
 
 fn packed_by_hand() -> Vec<Frame<'static>> {

@@ -84,6 +84,22 @@ fn a_lost_tender_is_sent_again_and_the_next_waits_for_it() {
     assert_nothing_was_late(&mut village);
 }
 
+#[test]
+fn a_guest_that_is_cut_off_for_a_moment_has_its_answers_soon_after() {
+    for cut_steps in [10, 30, 45] {
+        let mut village = hosted(3);
+        village.isolate(&[1]);
+        let call = |_| {
+            village.run(0.02);
+            village.publish(1, "move").unwrap()
+        };
+        let tickets = Vec::from_iter((0..cut_steps).map(call));
+        village.cut.clear();
+        village.run(0.5);
+        assert!(tickets.iter().all(|it| village.houses[1].answers.contains_key(it)), "{cut_steps}");
+    }
+}
+
 /// A host and one to four guests, with events of all sizes, losses, kills, power cuts and cuts. Returns how many calls were accepted.
 fn run_at_random(seed: u64) -> usize {
     let mut rng = fastrand::Rng::with_seed(seed);
