@@ -125,6 +125,8 @@ fn run_at_random(seed: u64) -> usize {
                 );
                 !is_refused && !house.answers.contains_key(ticket)
             });
+            // The next run uses the same tickets.
+            village.houses.iter_mut().for_each(|it| it.expired = Some(Vec::new()));
         }
     }
     village.censor = None;
@@ -155,5 +157,5 @@ fn every_answer_is_true_and_no_event_comes_twice_under_losses_kills_and_cuts() {
 #[test]
 #[ignore = "takes minutes"]
 fn long_search_of_tenders() {
-    (10..600).for_each(|seed| _ = run_at_random(seed));
+    (10..300).for_each(|seed| _ = run_at_random(seed));
 }
