@@ -413,12 +413,13 @@ impl Publishing {
         if let Some(voter) = voter.filter(|_| !fits) {
             self.bidder.ask_for_patience(cx, spread, voter);
         }
+        let is_plain = voter.is_none() || self.bidder.has_patient_voter(cx.net.now);
         let tender_to = match placed {
-            Some(round) if voter.is_none() || self.bidder.has_patient_voter(cx.net.now) => {
+            Some(round) if is_plain => {
                 self.publisher.stamp_from(round);
                 None
             }
-            _ if fits && !self.bidder.is_unanswered() => voter,
+            _ if fits && !is_plain && !self.bidder.is_unanswered() => voter,
             _ => return,
         };
         let haste = if tender_to.is_some() || (may_name_end && replica.votes_at_once(cx)) {

@@ -70,16 +70,18 @@ impl Replica {
             open.seat.iter_mut().for_each(|seat| seat.is_alone = true);
             let Some(age) = &mut open.brisk_age else { continue };
             let end = open.ended.unwrap_or_else(|| self.clock.end_of(open.round));
-            let place = announced.iter().position(|it| it.0 == open.round);
-            let trip_after = |back| {
-                let then = place.and_then(|it| announced.get(it.checked_sub(back)?));
-                then.map_or(end, |it| it.1 + round_trip).since(end)
+            let then = if is_patient {
+                // An end also moves those of the rounds after it.
+                announced.iter().filter(|it| it.0 <= open.round).map(|it| it.1).max()
+            } else {
+                let place = announced.iter().position(|it| it.0 == open.round);
+                place.and_then(|it| Some(announced[it.checked_sub(ROUNDS_PER_TRIP)?].1))
             };
+            let heard = then.map_or(end, |it| it + round_trip).since(end);
             // The early ends that are left must last until the period's.
             let spare = interval * u32::from(open.credit);
             let paced = self.clock.end_of_period(open.round).since(end).saturating_sub(spare);
-            *age = if is_patient { trip_after(0).max(*age) } else { trip_after(ROUNDS_PER_TRIP) }
-                .max(paced);
+            *age = heard.max(paced).max(*age * is_patient.into());
         }
     }
 }
