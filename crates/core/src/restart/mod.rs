@@ -158,8 +158,11 @@ impl Restart {
     }
 
     /// Looks for this run's nonce in a block, without which a seat could have voted through `last`.
-    pub fn on_block(&mut self, cx: &mut Context, block: &Block, last: Round) {
-        if let Some(note) = self.fence.on_block(block, last, cx.me) {
+    pub fn on_block(&mut self, cx: &mut Context, (ledger, block): (&Ledger, &Block), last: Round) {
+        // Only a return makes an entry that begins with the next round.
+        let has_returned =
+            ledger.roster.find(cx.me).is_some_and(|(_, it)| it.since == block.round() + 1);
+        if let Some(note) = self.fence.on_block(block, (last, has_returned), cx.me) {
             cx.append(note.into());
         }
     }

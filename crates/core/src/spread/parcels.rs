@@ -149,9 +149,11 @@ impl Spread {
         if barred {
             open.pool.answered(net, name, None);
         }
+        // The sender may have had a return that this peer lacks.
+        let is_member = ledger.roster.active(name.slot, round).is_some();
         let excess = novelty == Novelty::NoRoom
             || (name.index == HELLO_INDEX && bytes.len() > MAX_HELLO_BYTES && !needed)
-            || !((needed && name.index == HELLO_INDEX)
+            || !((needed && name.index == HELLO_INDEX && is_member)
                 || may_exist(ledger, (round, open.latest_attempt(net)), name));
         // What its own publisher hands over this late cannot reach all in time for the second
         // attempt, and would divide that one too.

@@ -149,7 +149,14 @@ fn of_leaps() -> Vec<Message> {
 fn of_the_list() -> Vec<Message> {
     let profile = postcard::from_bytes(&[2, 7, 8, 9, 0, 1, 0, 3, 1, 2, 1, 4, 6]).unwrap();
     let naming = postcard::from_bytes(&[&[0, 1, 2, 3][..], &[7; 64]].concat()).unwrap();
-    vec![Message::AskProfile, Message::Profile(profile), Message::Naming(naming)]
+    let identity = Identity::from_secret([1; 32]);
+    let again = Application::new((&[2; 32], Scheme::Bls), &identity, contact(), ROUND, 9).into();
+    vec![
+        Message::AskProfile,
+        Message::Profile(profile),
+        Message::Naming(naming),
+        Message::Return(again),
+    ]
 }
 
 fn packed_by_hand() -> Vec<Frame<'static>> {

@@ -62,6 +62,7 @@ mod rechecks;
 mod redrafts;
 mod reopening;
 mod returning;
+mod returns;
 mod roll_calls;
 mod roots;
 mod seating;
