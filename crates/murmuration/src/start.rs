@@ -268,6 +268,7 @@ impl Node {
         node.outdate_times();
         node.stock_module();
         node.until_stopped(backfill::keep(node.state.clone()));
+        node.until_stopped(backfill::keep_searching(node.state.clone()));
         node.until_stopped(founding::await_mark(node.state.clone()));
         node.until_stopped(handovers::keep(node.state.clone(), options.data_dir.clone()));
         node.until_stopped(way_back::keep(node.state.clone(), options.data_dir));

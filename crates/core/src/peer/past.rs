@@ -43,6 +43,13 @@ impl Peer {
         self.backfill.take()
     }
 
+    /// Has it search once more for positions that it did not find, beside any first search, and gives the next stretch
+    /// as [`take_past`](Self::take_past) does. It waits only seconds for silent peers. This has no outputs.
+    pub fn seek_past_again(&mut self, positions: Option<Range<Position>>) -> Option<Vec<Record>> {
+        self.later_backfill.want(positions);
+        self.later_backfill.take()
+    }
+
     pub(super) fn advance_backfill(&mut self) {
         let is_free = !self.catchup.is_busy() && !self.snapshots.is_fetching();
         if let Some(replica) = self.replica.as_ref().filter(|it| it.fell_behind().is_none())
@@ -50,8 +57,10 @@ impl Peer {
             // Joining goes first, unless the world holds.
             && (self.membership.has_been_live() || self.cx.is_stalled())
         {
-            let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
-            self.backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
+            for backfill in [&mut self.backfill, &mut self.later_backfill] {
+                let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
+                backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
+            }
         }
     }
 }
