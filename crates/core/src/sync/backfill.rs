@@ -45,7 +45,7 @@ pub(crate) struct Skipped {
 pub(crate) struct Backfill {
     /// It is patient even where it had no choice.
     pub insists: bool,
-    /// It looks for what was given up before, so its patience has run out already.
+    /// It looks for what was given up before, so it tries silent peers only once.
     is_repeated: bool,
     /// The positions after the start, through the end.
     wanted: Option<Range<Position>>,
@@ -73,6 +73,7 @@ struct Job {
     holder: Option<PeerId>,
     /// Whether it waits for other silent servers than that.
     is_patient: bool,
+    is_repeated: bool,
     /// How long it has asked since the last round came, while the peer followed the world, and when it last counted.
     in_vain: Duration,
     counted_at: Time,
@@ -152,6 +153,7 @@ impl Backfill {
                 paused_until: cx.net.now,
                 holder: skipped.holder.filter(|_| had_choice),
                 is_patient: had_choice || self.insists,
+                is_repeated: self.is_repeated,
                 in_vain: PATIENCE * self.is_repeated.into(),
                 counted_at: cx.net.now,
             };
@@ -203,7 +205,7 @@ impl Job {
         for (contact, is_heard, is_expected) in
             links.chain(named).chain(holder).chain(strangers.map(|it| (it, false, false)))
         {
-            expected.extend(is_expected.then_some(contact.id));
+            expected.extend((is_expected && (is_heard || !self.is_repeated)).then_some(contact.id));
             if sources.iter().all(|it| it.contact.id != contact.id)
                 && self.solo.is_none_or(|it| it == contact.id)
             {
@@ -350,9 +352,10 @@ impl Job {
     fn on_unserved(&mut self, now: Time, round: Round, expected: &[PeerId]) {
         let holder_denies = self.fetcher.is_denied(round, self.holder.as_slice(), false);
         let may_pass_over = self.in_vain >= PATIENCE || (!self.is_patient && holder_denies);
+        let is_alone = self.is_repeated && expected.is_empty();
         if self.solo.take().is_some() {
             return self.stage = Stage::Choosing;
-        } else if !self.fetcher.is_denied(round, expected, may_pass_over) {
+        } else if !is_alone && !self.fetcher.is_denied(round, expected, may_pass_over) {
             (self.fetcher, self.seed) = (self.fetcher.successor(), self.seed.wrapping_add(1));
             return self.paused_until = now + PAUSE;
         }
