@@ -3,7 +3,9 @@
 //! Other parts fill the open rounds. Only this one moves the head or the clock.
 
 mod ends;
+mod lone;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +38,16 @@ pub(crate) struct Replica {
     held_through: Round,
     /// When the last sealed round with parcels ended.
     last_busy_end: Time,
+    lone: Lone,
     forecheck: Forecheck,
+}
+
+/// What a [lone] voter paces its votes by.
+#[derive(Default)]
+struct Lone {
+    patient_until: Time,
+    /// The latest rounds whose ends the guests learn from this peer, and when it first sent them one.
+    announced: VecDeque<(Round, Time)>,
 }
 
 impl Replica {
@@ -52,6 +63,7 @@ impl Replica {
             fell_behind: None,
             held_through: Round(0),
             last_busy_end: Time(0),
+            lone: Lone::default(),
             forecheck: Forecheck::default(),
             ledger,
         }

@@ -149,14 +149,17 @@ fn of_leaps() -> Vec<Message> {
 fn of_the_list() -> Vec<Message> {
     let profile = postcard::from_bytes(&[2, 7, 8, 9, 0, 1, 0, 3, 1, 2, 1, 4, 6]).unwrap();
     let naming = postcard::from_bytes(&[&[0, 1, 2, 3][..], &[7; 64]].concat()).unwrap();
-    let identity = Identity::from_secret([1; 32]);
-    let again = Application::new((&[2; 32], Scheme::Bls), &identity, contact(), ROUND, 9).into();
-    vec![
-        Message::AskProfile,
-        Message::Profile(profile),
-        Message::Naming(naming),
-        Message::Return(again),
-    ]
+    vec![Message::AskProfile, Message::Profile(profile), Message::Naming(naming)]
+}
+
+fn of_a_lone_voter() -> Vec<Message> {
+    let tender = Tender { parcel: Bytes::from_static(b"parcel"), later: vec![(2, SIGNATURE)] };
+    vec![Message::Tender(tender), Message::AskPatience]
+}
+
+fn of_a_return() -> Vec<Message> {
+    let (rules, identity) = ((&[2; 32], Scheme::Bls), Identity::from_secret([1; 32]));
+    vec![Message::Return(Application::new(rules, &identity, contact(), ROUND, 9).into())]
 }
 
 fn packed_by_hand() -> Vec<Frame<'static>> {
@@ -199,6 +202,8 @@ fn each_frame_has_the_bytes_that_are_listed_for_it() {
         of_blobs(),
         of_leaps(),
         of_the_list(),
+        of_a_lone_voter(),
+        of_a_return(),
     ]
     .concat();
     let mut listing = String::new();
