@@ -95,10 +95,6 @@ impl State {
 
     fn check(&self) {
         let (log, mut last) = (self.log(), Memory::Blank);
-        for head in log.head.into_iter().flat_map(|head| head.0..Rounds::BITS.into()).map(Round) {
-            let is_free = head >= self.published_before.max(log.on_trust);
-            assert!(is_free || !self.fence.may_publish(head), "too soon: {head:?}, {log:?}");
-        }
         for round in
             log.head.into_iter().flat_map(|head| head.0 + 1..Rounds::BITS.into()).map(Round)
         {
@@ -120,6 +116,10 @@ impl State {
             assert_eq!(self.fence.may_vote(round, round), memory == Memory::Sure);
             // One vote speaks for a whole quiet batch, with the memory of its first round.
             assert!(memory <= std::mem::replace(&mut last, memory));
+        }
+        for head in log.head.into_iter().flat_map(|head| head.0..Rounds::BITS.into()).map(Round) {
+            let is_free = head >= self.published_before.max(log.on_trust);
+            assert!(is_free || !self.fence.may_publish(head), "too soon: {head:?}, {log:?}");
         }
     }
 
