@@ -233,6 +233,7 @@ impl Node {
             bans: Mutex::default(),
             judge: Mutex::new(judge),
             first_uses: Mutex::default(),
+            grounds: Mutex::default(),
             timed: Timed::of(&options.data_dir),
             snapshot_store: Arc::new(snapshot_store),
             module_store,
