@@ -14,16 +14,19 @@ use std::time::Duration;
 use self::cpu_lag::CpuLag;
 pub(crate) use self::cpu_lag::SLOW_SEAL;
 pub(crate) use self::interval::LONGEST_STRIDE;
-use self::interval::{Interval, Pace};
+use self::interval::{Interval, MOST_WANTED, Pace};
 use self::slack::Slack;
 pub(crate) use self::slack::unpack_delay;
 use crate::params::JOIN_US;
+use crate::types::stats::quantile;
 use crate::types::{Round, World};
 
 /// Shorter rounds count as this long, since a machine's waits do not shrink with them.
 const USUAL_ROUND: Duration = Duration::from_millis(100);
 /// A round passes a slow relay once, where it waits for about this many turns at processors.
 const RELAY_TURNS: f64 = 20.0;
+/// The world spares its starved voters once they are over one in so many. It has lost its fast proofs to them by then.
+const STARVED_ONE_IN: usize = 6;
 /// Few waits for the processor are longer than this many times their mean.
 const LONGEST_WAITS: u32 = 4;
 /// The pressure in a world that is behind although it skips all that it can. It cuts the busiest publishers.
@@ -79,12 +82,21 @@ impl Budget {
         self.cpu_lag.note_alarm(late, apart);
     }
 
-    /// Sets the interval. Call this once a round, with the neighbours' `usual` [report](Self::report), the time that a
+    /// Sets the interval. Call this once a round, with the neighbouring `voters`' [reports](Self::report), the time that a
     /// slow relay needs for one message to all, the `bytes` of a round, and the most that one may hold.
-    pub fn review_interval(&mut self, usual: u8, relay: Duration, (bytes, most_bytes): (f64, f64)) {
+    pub fn review_interval(
+        &mut self,
+        voters: &[(u8, u8)],
+        relay: Duration,
+        (bytes, most_bytes): (f64, f64),
+    ) {
         let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
             + relay.div_duration_f64(self.round) / RELAY_TURNS;
-        self.interval.review(Pace { usual, wait_rounds, bytes, most_bytes });
+        let usual = quantile(voters.iter().map(|it| it.1), 0.5).unwrap_or(0);
+        let is_starved =
+            |it: &&(u8, u8)| unpack_delay(it.0) > self.round / 2 && it.1 >= MOST_WANTED;
+        let many_starve = STARVED_ONE_IN * voters.iter().filter(is_starved).count() > voters.len();
+        self.interval.review(Pace { usual, many_starve, wait_rounds, bytes, most_bytes });
     }
 
     /// How many newcomers the world may let in each second.
@@ -165,7 +177,18 @@ impl Budget {
         self.cpu_lag.is_felt()
     }
 
-    /// Whether it is not, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).
+    /// Whether it is, in a world that has time. It then sends its own parcels before it does anything else.
+    pub fn is_starved_alone(&self) -> bool {
+        self.is_short_of_time() && !self.is_world_slow()
+    }
+
+    /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns, which
+    /// are most of that peer's slack.
+    pub fn way_out(&self) -> Duration {
+        if self.is_starved_alone() { self.slack() / 2 } else { self.turns(2).max(self.slack()) }
+    }
+
+    /// Whether it is not short of time, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).
     pub fn has_time_to_spare(&self) -> bool {
         !self.is_short_of_time() && !self.slack.is_large(self.round)
     }

@@ -25,7 +25,6 @@ use crate::replica::Replica;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
-use crate::types::stats::quantile;
 use crate::types::{LedgerVersion, PeerId, Phase, Position, Post, Refused, Round, Ticket, Time};
 use crate::wire::Tender;
 
@@ -60,6 +59,8 @@ pub(crate) struct Publishing {
     called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
+    /// It has [gone first](Self::goes_first), and the rest of that tick has yet to be done.
+    went_first: bool,
 }
 
 /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
@@ -72,6 +73,10 @@ pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
 /// How much sooner to sign for the hubs. Their cutoff leaves little grace, and a later tick costs a whole interval.
 fn head_start(net: &Net, spread: &Spread) -> Duration {
     if spread.gossip().ingress.is_in_use() { net.budget.head_start() } else { Duration::ZERO }
+}
+
+fn signs_first(net: &Net, spread: &Spread) -> bool {
+    net.budget.is_starved_alone() && spread.gossip().ingress.is_in_use()
 }
 
 impl Publishing {
@@ -87,7 +92,21 @@ impl Publishing {
             stamped: cx.net.now,
             called: Time(0),
             must_rescue: false,
+            went_first: false,
         }
+    }
+
+    /// Whether to publish in a step of its own before the tick. Outputs leave only when a step ends, and a starved
+    /// peer's tick can take rounds, for which each parcel would have to be stamped ahead (journal 7201).
+    pub fn goes_first(&mut self, cx: &Context, spread: &Spread) -> bool {
+        let has_work = self.publisher.waits_for().is_some() || self.publisher.has_calls();
+        self.went_first = signs_first(&cx.net, spread) && has_work;
+        self.went_first
+    }
+
+    /// Whether it has done so for this tick.
+    pub fn take_early_turn(&mut self) -> bool {
+        std::mem::take(&mut self.went_first)
     }
 
     pub fn admission(&self) -> &Admission {
@@ -341,8 +360,8 @@ impl Publishing {
         let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
         let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
-        net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
+        let reports = Vec::from_iter(voters.map(|it| (it.heartbeat.delay, it.heartbeat.skips)));
+        net.budget.review_interval(&reports, net.relay_delay, (bytes, most_bytes));
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -395,7 +414,14 @@ impl Publishing {
         let net = &mut cx.net;
         let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
-        let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
+        // A starved peer's readings of the others' clocks are noisy, which is no sign that its own lags.
+        let is_first = signs_first(net, spread);
+        let doubt = replica.clock().uncertainty(net.now) * u32::from(!is_first);
+        let lead = sending + ingress.lead() + doubt;
+        let by_next_turn = replica.clock().read(net.now + lead + net.budget.turns(2)).0;
+        if is_first && self.publisher.waits_for().is_some_and(|it| it < by_next_turn) {
+            self.publisher.hurry();
+        }
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
         let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
         let far_lead = lead + cx.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);

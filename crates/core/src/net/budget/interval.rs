@@ -24,6 +24,8 @@ const MARGINS: (f64, f64) = (2.0, 4.0);
 const FALL: (f64, f64) = (0.04, 6.0);
 /// A heartbeat gives the number in these parts of a round.
 const PARTS: f64 = 16.0;
+/// What a peer wants that needs all the relief there is.
+pub(crate) const MOST_WANTED: u8 = ((BATCH - BATCH / LONGEST_STRIDE as f64) * PARTS) as u8;
 /// A stream that is this many times its mean over so many rounds, and has so many bytes more in a round, has leapt.
 const LEAP: (f64, f64, f64) = (2.5, 32.0, 2000.0);
 /// A stream of fewer bytes in a round is too light for that to matter.
@@ -37,6 +39,8 @@ const OWN_WAIT_PER_BYTE: f64 = 6e-7;
 pub(crate) struct Pace {
     /// What the median neighbour [wants](Interval::wanted).
     pub usual: u8,
+    /// Whether so many neighbours are starved that the world should spare them.
+    pub many_starve: bool,
     /// How long work waits here, in rounds.
     pub wait_rounds: f64,
     /// What is published in a round, and the most that one round may hold.
@@ -61,7 +65,7 @@ fn called_for(wait_rounds: f64) -> f64 {
 
 impl Interval {
     /// Call this once a round.
-    pub fn review(&mut self, Pace { usual, wait_rounds, bytes, most_bytes }: Pace) {
+    pub fn review(&mut self, Pace { usual, many_starve, wait_rounds, bytes, most_bytes }: Pace) {
         // A queue takes a second to grow, and drains slowly. So as in TCP's slow start, a new load gets half the rounds
         // at the first sign of one.
         let is_new = bytes > (LEAP.0 * self.mean_bytes + LEAP.2).max(LEAST_LEAP_BYTES);
@@ -73,6 +77,8 @@ impl Interval {
         let usual = f64::from(usual) / PARTS;
         let excess = (usual - called_for(MARGINS.0 * wait_rounds)).clamp(0.0, FALL.1);
         self.wanted = ((usual - FALL.0 * excess).max(least) * PARTS) as u8;
+        // Such a wish is just under a starved peer's own, so that it cannot spread unless most peers have it.
+        self.wanted = self.wanted.max(u8::from(many_starve) * (MOST_WANTED - 1));
         let strides = [2.0, 4.0].into_iter().filter(|it| it * bytes < most_bytes);
         let most = strides.map(|it| BATCH / it).sum();
         self.skipped = usual.min(most).round() as u64;
@@ -122,7 +128,8 @@ mod tests {
     use crate::types::rng::Rng;
     use crate::types::stats::quantile;
 
-    const LOAD: Pace = Pace { usual: 0, wait_rounds: 0.0, bytes: 30e3, most_bytes: 250e3 };
+    const LOAD: Pace =
+        Pace { usual: 0, many_starve: false, wait_rounds: 0.0, bytes: 30e3, most_bytes: 250e3 };
 
     /// What the first of 18 honest peers skips in each round, beside eight that claim `lie`. All share a machine whose
     /// load is `demand` if no round is skipped, and whose queue shows a second later.
