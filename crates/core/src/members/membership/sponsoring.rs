@@ -109,7 +109,7 @@ mod tests {
             (Ledger::of(members.try_into().unwrap()), Rng::with_seed(crowd as u64));
         let mut chance = || {
             let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
-            net.budget.review_interval(128 * u8::from(is_busy), Duration::ZERO, (0.0, 1.0));
+            net.budget.review_interval(&[(0, 128 * u8::from(is_busy))], Duration::ZERO, (0.0, 1.0));
             let others = (1..crowd).filter(|_| rng.usize(..members) < NEIGHBOURS).count();
             (0..=others.min(127)).for_each(|it| _ = net.open(PeerId([128 + it as u8; 32])));
             join_chance(&net, &ledger).min(1.0)
