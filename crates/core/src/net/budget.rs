@@ -222,3 +222,38 @@ impl Budget {
         (self.slack.packed_delay(), self.interval.wanted())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::rng::Rng;
+
+    /// The mean stride of the idle peers among 200, of which so many give this report. Each hears 26 others.
+    fn stride_beside(seed: u64, others: usize, report: (u8, u8)) -> f64 {
+        let mut rng = Rng::with_seed(seed);
+        let idle = |_| {
+            let neighbours = Vec::from_iter((0..26).map(|_| rng.usize(..200)));
+            (Budget::new(USUAL_ROUND), neighbours)
+        };
+        let mut peers = Vec::from_iter((others..200).map(idle));
+        for _ in 0..30 {
+            let mut reports = Vec::from_iter(peers.iter().map(|it| it.0.report()));
+            reports.resize(200, report);
+            for (budget, neighbours) in &mut peers {
+                let heard = Vec::from_iter(neighbours.iter().map(|&it| reports[it]));
+                budget.review_interval(&heard, Duration::ZERO, (30e3, 250e3));
+            }
+        }
+        peers.iter().map(|it| it.0.interval.mean_stride()).sum::<f64>() / peers.len() as f64
+    }
+
+    #[test]
+    fn a_world_skips_rounds_for_a_starved_quarter_but_not_for_a_tenth_of_liars_or_for_jittery_paths()
+     {
+        for seed in 0..20 {
+            assert!(stride_beside(seed, 50, (u8::MAX, MOST_WANTED)) > 3.5, "{seed}");
+            assert!(stride_beside(seed, 20, (u8::MAX, u8::MAX)) < 1.2, "{seed}");
+            assert_eq!(stride_beside(seed, 80, (u8::MAX, 0)), 1.0, "{seed}");
+        }
+    }
+}

@@ -7,7 +7,8 @@
 //!
 //! The control is by delay, and proportional. Each peer skips the median of its neighbours' numbers. Its own number is
 //! the one that its wait for the processor calls for, or a little under that median if that is more. So peers agree, the
-//! world follows its median voter, and a minority cannot move it. Paths play no part. Journal 5200 has the runs behind the numbers.
+//! world follows its median voter. A minority moves it only if most peers find over a sixth of their neighbours starved, which
+//! costs the others under two rounds and spares those seconds. Journals 5200 and 7201 have the runs behind the numbers.
 
 use crate::params::QUIET_BATCH;
 use crate::types::Round;
@@ -78,7 +79,8 @@ impl Interval {
         let excess = (usual - called_for(MARGINS.0 * wait_rounds)).clamp(0.0, FALL.1);
         self.wanted = ((usual - FALL.0 * excess).max(least) * PARTS) as u8;
         // Such a wish is just under a starved peer's own, so that it cannot spread unless most peers have it.
-        self.wanted = self.wanted.max(u8::from(many_starve) * (MOST_WANTED - 1));
+        self.wanted =
+            self.wanted.max(u8::from(many_starve && most_bytes > 0.0) * (MOST_WANTED - 1));
         let strides = [2.0, 4.0].into_iter().filter(|it| it * bytes < most_bytes);
         let most = strides.map(|it| BATCH / it).sum();
         self.skipped = usual.min(most).round() as u64;
