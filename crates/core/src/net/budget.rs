@@ -182,10 +182,9 @@ impl Budget {
         self.is_short_of_time() && !self.is_world_slow()
     }
 
-    /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns, which
-    /// are most of that peer's slack.
+    /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns.
     pub fn way_out(&self) -> Duration {
-        if self.is_starved_alone() { self.slack() / 2 } else { self.turns(2).max(self.slack()) }
+        if self.is_starved_alone() { self.slack() } else { self.turns(2).max(self.slack()) }
     }
 
     /// Whether it is not short of time, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).

@@ -100,8 +100,7 @@ impl Publishing {
     /// peer's tick can take rounds, for which each parcel would have to be stamped ahead (journal 7201).
     pub fn goes_first(&mut self, cx: &Context, spread: &Spread) -> bool {
         let has_work = self.publisher.waits_for().is_some() || self.publisher.has_calls();
-        self.went_first = signs_first(&cx.net, spread) && has_work;
-        self.went_first
+        has_work && signs_first(&cx.net, spread) && !std::mem::replace(&mut self.went_first, true)
     }
 
     /// Whether it has done so for this tick.
