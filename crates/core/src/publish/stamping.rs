@@ -56,6 +56,7 @@ pub(crate) struct Publishing {
     called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
+    pub went_first: bool,
 }
 
 /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
@@ -81,7 +82,14 @@ impl Publishing {
             stamped: cx.net.now,
             called: Time(0),
             must_rescue: false,
+ went_first: false,
         }
+    }
+
+    pub fn goes_first(&mut self) -> bool {
+        let goes = !self.went_first && self.publisher.waits_for().is_some();
+        if goes { self.went_first = true; if crate::x('h') { self.publisher.hurry(); } }
+        goes
     }
 
     pub fn admission(&self) -> &Admission {
@@ -323,7 +331,7 @@ impl Publishing {
         let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
         let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
+        let usual = quantile(voters.map(|link| link.heartbeat.skips), if crate::x('q') { 0.8 } else { 0.5 }).unwrap_or(0);
         net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
     }
 
@@ -377,7 +385,8 @@ impl Publishing {
         let net = &mut cx.net;
         let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
-        let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
+        let unsure = if crate::x('u') && net.budget.is_short_of_time() && ingress.is_in_use() { Duration::ZERO } else { replica.clock().uncertainty(net.now) };
+        let lead = sending + ingress.lead() + unsure;
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
         let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
         let far_lead = lead + cx.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);
@@ -419,6 +428,10 @@ impl Publishing {
         {
             let net = &mut cx.net;
             self.stamped = net.now;
+            if crate::x('t') && net.budget.is_short_of_time() {
+                let i = &spread.gossip().ingress;
+                eprintln!("T {} {} {} {} {} {} {} {} {} {} {} {} {}", net.budget.turns(1).as_millis(), net.budget.slack().as_millis(), net.uplink.queue().as_millis(), i.trip.as_millis(), i.caution.as_millis(), u8::from(i.is_in_use()), i.lead().as_millis(), unsure.as_millis(), sending.as_millis(), self.publisher.longest_wait(net.now).as_millis(), net.counters.restamped_events, net.counters.repeated_parcels, self.publisher.queue_bytes());
+            }
             let limit =
                 self.admission.limit((ledger, spread.flood_guard()), (slot, round, period), next);
             let allowance = limit.min(self.admission.wanted(next));
