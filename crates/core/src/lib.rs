@@ -199,3 +199,8 @@ pub use types::{
 };
 pub use types::{delta, pieces};
 pub use wire::{GameProfile, GameState, Profile};
+
+pub(crate) fn x(c: char) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+    X.contains(c)
+}

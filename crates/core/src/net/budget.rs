@@ -92,9 +92,10 @@ impl Budget {
     ) {
         let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
             + relay.div_duration_f64(self.round) / RELAY_TURNS;
-        let usual = quantile(voters.iter().map(|it| it.1), 0.5).unwrap_or(0);
+        if crate::x('t') { eprintln!("S {} {} {} {} {}", self.interval.mean_stride(), self.cpu_lag.queue().as_millis(), self.turns(1).as_millis(), unpack_delay(self.slack.packed_delay()).as_millis(), bytes as u64); }
+        let usual = quantile(voters.iter().map(|it| it.1), if crate::x('q') { 0.7 } else { 0.5 }).unwrap_or(0);
         let is_starved =
-            |it: &&(u8, u8)| unpack_delay(it.0) > self.round / 2 && it.1 >= MOST_WANTED;
+            |it: &&(u8, u8)| (crate::x('a') || (crate::x('b') && unpack_delay(it.0) > self.round / 2)) && it.1 >= MOST_WANTED;
         let many_starve = STARVED_ONE_IN * voters.iter().filter(is_starved).count() > voters.len();
         self.interval.review(Pace { usual, many_starve, wait_rounds, bytes, most_bytes });
     }
@@ -179,13 +180,13 @@ impl Budget {
 
     /// Whether it is, in a world that has time. It then sends its own parcels before it does anything else.
     pub fn is_starved_alone(&self) -> bool {
-        self.is_short_of_time() && !self.is_world_slow()
+        crate::x('f') && self.is_short_of_time() && !self.is_world_slow()
     }
 
     /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns, which
     /// are most of that peer's slack.
     pub fn way_out(&self) -> Duration {
-        if self.is_starved_alone() { self.slack() / 2 } else { self.turns(2).max(self.slack()) }
+        if self.is_starved_alone() { self.slack() / if crate::x('1') { 1 } else if crate::x('4') { 4 } else { 2 } } else { self.turns(2).max(self.slack()) }
     }
 
     /// Whether it is not short of time, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).

@@ -71,7 +71,7 @@ impl Interval {
         let is_new = bytes > (LEAP.0 * self.mean_bytes + LEAP.2).max(LEAST_LEAP_BYTES);
         self.mean_bytes += (bytes - self.mean_bytes) / LEAP.1;
         let has_queue = wait_rounds >= OWN_WAIT_PER_BYTE * bytes;
-        let for_new_load = if is_new && has_queue { BATCH / 2.0 } else { 0.0 };
+        let for_new_load = if is_new && has_queue { if crate::x('s') { 11.9 } else { BATCH / 2.0 } } else { 0.0 };
         let least =
             called_for(wait_rounds).max(called_for(MARGINS.1 * wait_rounds).min(for_new_load));
         let usual = f64::from(usual) / PARTS;
