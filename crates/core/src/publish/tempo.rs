@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use crate::chain::change::{Change, End};
-use crate::chain::ledger::Ledger;
 use crate::chain::tempo::FASTEST;
 use crate::context::Context;
 use crate::council::exchange::takes_turns;
@@ -73,7 +72,7 @@ impl Tempo {
             (_, true) => said / 2,
             _ => FASTEST,
         };
-        let [sure, borne] = [1.0, LENIENCE].map(|it| affordable(cx, ledger, it).min(most));
+        let [sure, borne] = [1.0, LENIENCE].map(|it| affordable(cx, replica, it).min(most));
         let (least, since) = self.could.unwrap_or((sure, net.now));
         self.could = (sure > said).then_some((least.min(sure), since));
         let pause = net.duration(timeouts::RAISE_TEMPO) * (1 << self.falls);
@@ -109,7 +108,8 @@ fn is_rushed(cx: &Context, replica: &Replica) -> bool {
 }
 
 /// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.
-fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
+fn affordable(cx: &Context, replica: &Replica, lenient: f64) -> u8 {
+    let ledger = replica.ledger();
     let (net, seats) = (&cx.net, ledger.term(ledger.head + 1).council.len());
     // A gateway that is alone may have its first client at any time.
     let has_clients = cx.has_clients
@@ -137,7 +137,14 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let has_help = 3 * net.witnesses().filter(is_faster).count() > 2 * net.witnesses().count();
     let is_seated = ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some();
     let own = rounds_on_line(net, seats);
-    let by_line = if !is_seated || (has_help && own < 3.0) { rounds_on_line(net, 2) } else { own };
+    let by_line = if replica.only_voter(cx) == Some(cx.me) {
+        // It sends each guest every parcel and every proof.
+        rounds_on_line(net, ledger.members())
+    } else if !is_seated || (has_help && own < 3.0) {
+        rounds_on_line(net, 2)
+    } else {
+        own
+    };
     let most = if has_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
     (by_processor.min(by_line * lenient) as u8).saturating_sub(1).min(most)
 }

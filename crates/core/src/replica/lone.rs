@@ -14,12 +14,16 @@ use crate::types::{PeerId, Round, Time};
 const ROUNDS_PER_TRIP: usize = TENDERED as usize - 2;
 
 impl Replica {
-    /// The only voter of a world with a tempo and with guests. A founder whose guests have yet to be seated is none.
+    /// The [only voter](Self::only_voter) of a world with a tempo.
     pub fn lone_voter(&self, cx: &Context) -> Option<PeerId> {
+        (self.ledger.pace() > 0).then(|| self.only_voter(cx))?
+    }
+
+    /// The only voter of a world with guests. A founder whose guests have yet to be seated is none.
+    pub fn only_voter(&self, cx: &Context) -> Option<PeerId> {
         let ledger = &self.ledger;
         let [first, last] = [1, WINDOW].map(|ahead| &ledger.term(ledger.head + ahead).council);
-        let is_lone = ledger.pace() > 0
-            && (first.len(), last.len()) == (1, 1)
+        let is_lone = (first.len(), last.len()) == (1, 1)
             && first.id(0) == last.id(0)
             && ledger.members() > 1
             && (cx.world.council.seats == 1 || ledger.roster.voters().nth(1).is_none());
