@@ -126,6 +126,7 @@
 
 #![forbid(unsafe_code)]
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *K }}; } //TMP
 mod context;
 mod council;
 mod forecheck;

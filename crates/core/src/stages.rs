@@ -165,6 +165,7 @@ impl Timeline {
         self.0[stage as usize].get_or_insert(now);
     }
 
+    pub //TMP
     fn at(&self, stage: Stage) -> Option<Time> {
         self.0[stage as usize]
     }

@@ -127,7 +127,7 @@ impl Children {
         (bytes_per_s, is_behind): (f64, bool),
     ) {
         self.is_feeder = ledger.is_feeder(me);
-        self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * PEAK_FADE);
+        self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * PEAK_FADE).max(knob!("FLOOR", 0.0) * 1e3);
         let is_hub = ledger.shifts().any(|it| it.has_ingress() && it.is_hub(me));
         // What a hub does not push to a peer with random ports, it or another carries there as a relay, at a higher cost.
         let is_last_resort = is_hub && !self.is_feeder;
@@ -140,8 +140,8 @@ impl Children {
             self.streams(net)
         };
         let before = Vec::from_iter(level.iter().copied().filter(|&id| net[id].child));
-        let room = before.len().clamp(streams as usize, (streams * WAVERING) as usize);
-        let room = room.min(MAX_CHILDREN);
+        let room = before.len().clamp(streams as usize, (streams * if knob!("OVER", 0.0) > 0.0 && net.uplink.is_overdrawn() { 1.0 } else { WAVERING }) as usize);
+        let room = room.min(knob!("KIDS", 8.0) as usize);
 
         let may_ask = |link: &Link| {
             (!self.is_feeder || ledger.may_follow_feeders(link.peer))
@@ -157,13 +157,15 @@ impl Children {
         let refused = children.split_off(room.min(children.len()));
         self.dismissed
             .retain(|(id, end)| net.now < *end && level.contains(id) && !children.contains(id));
-        let end = net.now + net.round * NOTICE_ROUNDS;
+        let end = net.now + net.round * knob!("NOTICE", 4.0) as u32;
         self.dismissed.extend(refused.iter().filter(|id| before.contains(id)).map(|&id| (id, end)));
         net.links_mut().for_each(|link| link.child = false);
         children.iter().for_each(|&id| net[id].child = true);
         children.iter().filter(|id| !before.contains(id)).for_each(|&id| net[id].heartbeat_soon());
         let weakest = children.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
         self.least_claim = if children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
+        let most = streams * if net.uplink.cap.is_some() { 1.0 } else { knob!("MOST", 100.0) };
+        self.dismissed.truncate((most as usize).saturating_sub(children.len()));
         self.served = children;
         self.served.extend(self.dismissed.iter().map(|&(id, _)| id));
     }

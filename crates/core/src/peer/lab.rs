@@ -361,3 +361,6 @@ impl Peer {
         vec![vec![Record::Checkpoint(Arc::new(Checkpoint::bare(ledger)))]; members.len()]
     }
 }
+impl Peer { /** x */ pub fn dump(&mut self) -> (String, String) { let t = std::mem::take(&mut self.cx.net.trace); let (net, me) = (&self.cx.net, self.cx.me); //TMP
+let role = self.ledger().map_or("none", |l| if l.shifts().any(|c| c.is_hub(me)) { "hub" } else if l.is_feeder(me) { "feeder" } else if l.has_seat(me) { "seat" } else { "member" }); //TMP
+(format!("{role} {} {} {} {} {} {} {} {} {} {}", self.cx.notary.spent_us, net.links().filter(|l| l.1.child).count(), net.lag.map_or(-1, |it| it.as_millis() as i64), self.voting.hubs().subscribers().len(), net.uplink.bytes_per_s() as u64, net.counters.datagrams_received, net.counters.bytes_received, net.counters.admitted_parcels, net.links().count(), net.tmp.map(|x| x.to_string()).join(" ")), t) } } //TMP

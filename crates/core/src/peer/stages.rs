@@ -32,6 +32,8 @@ impl Peer {
         let mut timeline = open.timeline.clone();
         timeline.mark(Stage::Set, open.pool.completed(set).unwrap_or(net.now));
         let end = open.ended.unwrap_or_else(|| replica.clock().end_of(open.round));
+let d = |s| timeline.at(s).map_or(-999, |t: crate::types::Time| (t.0 as i64 - end.0 as i64) / 1000); //TMP
+let line = format!("R {} {:?} {} {} {} {} {} {} {} {:?}\n", open.round.0, role, d(Stage::Draft), d(Stage::Set), d(Stage::Proof), net.now.since(end).as_millis(), open.proof.as_ref().is_some_and(|it| it.statement.step == Step::Fast) as u8, d(Stage::Precommit), net.lag.map_or(-1, |it| it.as_millis() as i64), self.publishing.calls().times_in(set).iter().map(|c| (end.0 as i64 - c.0.0 as i64) / 1000).collect::<Vec<_>>()); //TMP
         let step = self.cx.timing.farthest.max(net.round) + net.round / 2;
         let first = if council.has_ingress() { step } else { self.cx.timing.stable_age };
         let lap = Lap {
@@ -47,5 +49,6 @@ impl Peer {
             own_lag: net.budget.turns(TURNS_PER_ROUND),
         };
         self.cx.stopwatch.on_applied(net.now, lap);
+if knob!("TRACE", 0.0) > 0.0 { self.cx.net.trace += &line; } //TMP
     }
 }

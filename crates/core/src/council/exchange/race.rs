@@ -147,8 +147,8 @@ impl Count {
     pub(super) fn holders_gathering_time(&self, net: &Net) -> Duration {
         let votes = &self.tally.votes;
         let holders = votes.iter().filter(|it| it.memory() == Memory::Holding).count();
-        let rounds = match holders.cmp(&(votes.len() * HOLDERS_PERCENT).div_ceil(100)) {
-            Ordering::Less => HOLDERS_GATHER_ROUNDS[0],
+        let rounds = match holders.cmp(&(votes.len() * knob!("HP", 80.0) as usize).div_ceil(100)) {
+            Ordering::Less => knob!("HG", 0.6),
             Ordering::Equal => return Duration::ZERO,
             Ordering::Greater => HOLDERS_GATHER_ROUNDS[1],
         };

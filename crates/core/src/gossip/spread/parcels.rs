@@ -216,6 +216,7 @@ impl Spread {
         let insert =
             if is_barred && council.has_ingress() { Pool::insert_barred } else { Pool::insert };
         let is_first = insert(&mut open.pool, net, parcel.clone(), from);
+if is_first { net.tmp[if from.is_some_and(|l| net[l].parent) { 3 } else if council.is_hub(sender) { 4 } else { 5 }] += 1; } //TMP
         if (is_barred || !is_first) && name.is_ordinary() && council.has_ingress() {
             self.gossip.tree.feed(parcel, council.is_feeder(cx.me));
             self.gossip.announce(net, parcel, open.pool.holders(name));
@@ -329,6 +330,7 @@ impl Spread {
             }
             let reach = self.gossip.reach_to_repair(from, parcel, replica.ledger().roster.listed());
             net.post(from, &Frame::Ball(reach as u32, &parcel.bytes));
+net.tmp[0] += parcel.bytes.len() as u64; //TMP
         }
         (net[from].urgent, net[from].pulls_until) = (true, net.now + net.round * PULLING_ROUNDS);
         cx.tick_soon();
@@ -347,6 +349,7 @@ impl Spread {
             && net.backlog() < ANSWER_BACKLOG
         {
             batch.post(net, from, number);
+net.tmp[1] += batch.bytes as u64; //TMP
             net.flush(from);
         }
     }
