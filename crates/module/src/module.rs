@@ -69,6 +69,13 @@ impl Module {
         Self::new(prepared, compiled)
     }
 
+    /// Fails, since this build has no engine.
+    #[cfg(not(feature = "wasmtime"))]
+    pub fn load(_: &[u8]) -> Result<Self, LoadError> {
+        let advice = "this program was built without games; build it with the default features";
+        Err(MachineError(advice.into()).into())
+    }
+
     /// Runs the `init` of a module that any engine has compiled.
     pub fn new(prepared: Prepared, compiled: impl Compiled + 'static) -> Result<Self, LoadError> {
         let Prepared { id, source, names, .. } = prepared;
