@@ -136,15 +136,16 @@ impl Guest<'_> {
         Ok(bytes.len() as i32)
     }
 
-    /// Pays for the way to an entry.
-    fn walk(
+    /// Pays for the way to an entry, and gives its value.
+    fn walk<'a>(
         &mut self,
-        state: &State,
+        state: &'a State,
         field: &str,
         row: Option<&str>,
         each_fork: u64,
-    ) -> Result<(), Halt> {
-        self.pay(u64::from(state.store().depth(&state::key(field, row)) + 1) * each_fork)
+    ) -> Result<Option<&'a [u8]>, Halt> {
+        let (forks, value) = state.store().find(&state::key(field, row));
+        self.pay(u64::from(forks + 1) * each_fork).map(|()| value)
     }
 }
 
@@ -250,8 +251,7 @@ impl Host {
             Import::Get => {
                 let (key, state) = (guest.key(a, b)?, self.state()?);
                 let (field, row) = names(&key);
-                guest.walk(state, field, row, price::FORK_READ)?;
-                let value = state.store().get(&state::key(field, row));
+                let value = guest.walk(state, field, row, price::FORK_READ)?;
                 let (bytes, given) = (value.map_or(0, <[u8]>::len), guest.give(c, d, value));
                 if bytes > self.largest.as_ref().map_or(BURDEN_BYTES, |it| it.0) {
                     self.largest = Some((bytes, key));
