@@ -902,6 +902,10 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
 - [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
+- [7500](7500-a-gap-that-is-not-final.md) A gap in skipped history is never final: searching again, and layers of fetched history
+- [7501](7501-a-return-needs-no-window.md) A former member publishes as soon as its return is sealed, and what the fence protects
+- [7502](7502-other-wrong-answers.md) A naming that was never sealed, and three wrong answers that stay
+- [7503](7503-a-live-world.md) A live world: what was required, and what was measured
 - [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced
 - [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
 - [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
