@@ -25,9 +25,7 @@ use crate::replica::Replica;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
-use crate::types::stats::quantile;
-use crate::types::{LedgerVersion, PeerId, Phase, Position, Post, Refused, Round, Ticket, Time};
-use crate::wire::Tender;
+use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
@@ -50,8 +48,8 @@ pub(crate) struct Publishing {
     admission: Admission,
     clients: ClientShares,
     tempo: Tempo,
-    bidder: Bidder,
-    placer: Placer,
+    pub bidder: Bidder,
+    pub placer: Placer,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -60,6 +58,8 @@ pub(crate) struct Publishing {
     called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
+    /// It has [gone first](Self::goes_first), and the rest of that tick has yet to be done.
+    went_first: bool,
 }
 
 /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
@@ -72,6 +72,10 @@ pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
 /// How much sooner to sign for the hubs. Their cutoff leaves little grace, and a later tick costs a whole interval.
 fn head_start(net: &Net, spread: &Spread) -> Duration {
     if spread.gossip().ingress.is_in_use() { net.budget.head_start() } else { Duration::ZERO }
+}
+
+fn signs_first(net: &Net, spread: &Spread) -> bool {
+    net.budget.is_starved_alone() && spread.gossip().ingress.is_in_use()
 }
 
 impl Publishing {
@@ -87,7 +91,20 @@ impl Publishing {
             stamped: cx.net.now,
             called: Time(0),
             must_rescue: false,
+            went_first: false,
         }
+    }
+
+    /// Whether to publish in a step of its own before the tick. Outputs leave only when a step ends, and a starved
+    /// peer's tick can take rounds, for which each parcel would have to be stamped ahead (journal 7201).
+    pub fn goes_first(&mut self, cx: &Context, spread: &Spread) -> bool {
+        let has_work = self.publisher.waits_for().is_some() || self.publisher.has_calls();
+        has_work && signs_first(&cx.net, spread) && !std::mem::replace(&mut self.went_first, true)
+    }
+
+    /// Whether it has done so for this tick.
+    pub fn take_early_turn(&mut self) -> bool {
+        std::mem::take(&mut self.went_first)
     }
 
     pub fn admission(&self) -> &Admission {
@@ -214,11 +231,6 @@ impl Publishing {
         self.change(cx, replica, wish);
     }
 
-    /// See [`Placer::on_tender`].
-    pub fn on_tender(&mut self, cx: &mut Context, replica: &Replica, from: PeerId, tender: Tender) {
-        self.placer.on_tender(cx, replica, from, tender);
-    }
-
     /// Answers every open call with `Unknown`.
     pub fn give_up(&mut self, net: &mut Net) {
         self.publisher.give_up(net);
@@ -300,7 +312,7 @@ impl Publishing {
         // A guest that is not well, or has yet to hear of the tempo, signs plain parcels unannounced.
         let current = replica.clock().read(cx.net.now).0;
         if replica.lone_voter(cx) != Some(cx.me) || !tempo::is_calm(cx, replica, current) {
-            replica.be_patient(cx);
+            replica.be_patient(cx, timeouts::LONE_PATIENCE);
         }
         self.placer.place(cx, replica, spread);
         self.bidder.repeat(cx, replica, spread);
@@ -341,8 +353,8 @@ impl Publishing {
         let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
         let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
-        net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
+        let reports = Vec::from_iter(voters.map(|it| (it.heartbeat.delay, it.heartbeat.skips)));
+        net.budget.review_interval(&reports, net.relay_delay, (bytes, most_bytes));
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -395,7 +407,14 @@ impl Publishing {
         let net = &mut cx.net;
         let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
-        let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
+        // A starved peer's readings of the others' clocks are noisy, which is no sign that its own lags.
+        let is_first = signs_first(net, spread);
+        let doubt = replica.clock().uncertainty(net.now) * u32::from(!is_first);
+        let lead = sending + ingress.lead() + doubt;
+        let by_next_turn = replica.clock().read(net.now + lead + net.budget.turns(2)).0;
+        if is_first && self.publisher.waits_for().is_some_and(|it| it < by_next_turn) {
+            self.publisher.hurry();
+        }
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
         let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
         let far_lead = lead + cx.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);
@@ -414,13 +433,20 @@ impl Publishing {
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
         let voter = tenders::voter(cx, replica);
-        let tender_to = voter.filter(|_| self.publisher.fits(TENDER_ROOM));
-        if tender_to.is_none()
-            && (voter.is_some_and(|it| !self.bidder.ask_for_patience(cx, spread, it))
-                || self.publisher.has_tender())
-        {
-            return;
+        let (fits, placed) =
+            (voter.is_some() && self.publisher.fits(TENDER_ROOM), self.bidder.last_placed());
+        if let Some(voter) = voter.filter(|_| !fits) {
+            self.bidder.ask_for_patience(cx, spread, voter);
         }
+        let is_plain = voter.is_none() || self.bidder.has_patient_voter(cx.net.now);
+        let tender_to = match placed {
+            Some(round) if is_plain => {
+                self.publisher.stamp_from(round);
+                None
+            }
+            _ if fits && !is_plain && !self.bidder.is_unanswered() => voter,
+            _ => return,
+        };
         let haste = if tender_to.is_some() || (may_name_end && replica.votes_at_once(cx)) {
             let haste = tempo::direct_haste(cx, replica, self.stamped);
             if !haste.is_due {
