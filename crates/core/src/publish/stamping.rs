@@ -42,6 +42,9 @@ const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
 const CLOCK_JUMP_ROUNDS: u32 = 4;
 /// A call that comes this long after the last will seldom have company in its round.
 const SELDOM_ROUNDS: f64 = 1.5;
+/// Calls that have gathered go this many rounds before the last moment, where no path takes longer than the second
+/// number. On longer paths a fast proof waits for its far backers, and gains nothing by that (journal 7100).
+const GATHERED_ROUNDS: (f64, f64) = (0.25, 0.75);
 /// A client that is over its share is told to wait this long.
 const CLIENT_RETRY_ROUNDS: u32 = 4;
 
@@ -432,7 +435,7 @@ impl Publishing {
         };
         let later = if tender_to.is_some() { params::TENDERED - 1 } else { 0 };
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
-        if haste.is_some_and(|it| it.is_due) {
+        if haste.is_some_and(|it| it.is_due) || self.has_gathered(cx, replica, spread, lead) {
             self.publisher.hurry();
         }
         let net = &cx.net;
@@ -486,6 +489,26 @@ impl Publishing {
                 replica.plan_ends(cx);
             }
         }
+    }
+
+    /// Whether what waits, and needs this `lead`, should go ahead of its round's last calls. A fast proof waits until
+    /// most seats have the last parcel, and that queues at each hop of the trees behind all that were signed with it.
+    fn has_gathered(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        spread: &Spread,
+        lead: Duration,
+    ) -> bool {
+        let (net, ahead) = (&cx.net, cx.net.round.mul_f64(GATHERED_ROUNDS.0));
+        let left = |round| replica.clock().end_of(round).since(net.now + lead);
+        let is_due = |left| left <= ahead && left + self.publisher.longest_wait(net.now) > ahead;
+        // A slow world has no time for another signature, and a throttle may allow only one parcel.
+        spread.gossip().ingress.is_in_use()
+            && cx.timing.farthest < net.round.mul_f64(GATHERED_ROUNDS.1)
+            && !(net.budget.is_sluggish() || net.budget.is_crowded())
+            && !spread.flood_guard().is_throttled(replica.ledger())
+            && self.publisher.waits_for().map(left).is_some_and(is_due)
     }
 
     /// What waits for the end of its round must not wait for a regular tick as well.
