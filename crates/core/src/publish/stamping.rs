@@ -44,7 +44,7 @@ const CLOCK_JUMP_ROUNDS: u32 = 4;
 const SELDOM_ROUNDS: f64 = 1.5;
 /// Calls that have gathered go this many rounds before the last moment, where no path takes longer than the second
 /// number. On longer paths a fast proof waits for its far backers, and gains nothing by that (journal 7100).
-const GATHERED_ROUNDS: (f64, f64) = (0.25, 0.75);
+const GATHERED_ROUNDS: (f64, f64) = (0.25, 0.8);
 /// A client that is over its share is told to wait this long.
 const CLIENT_RETRY_ROUNDS: u32 = 4;
 
@@ -505,7 +505,7 @@ impl Publishing {
         let is_due = |left| left <= ahead && left + self.publisher.longest_wait(net.now) > ahead;
         // A slow world has no time for another signature, and a throttle may allow only one parcel.
         spread.gossip().ingress.is_in_use()
-            && cx.timing.farthest < net.round.mul_f64(GATHERED_ROUNDS.1)
+            && cx.timing.longest_path < net.round.mul_f64(GATHERED_ROUNDS.1)
             && !(net.budget.is_sluggish() || net.budget.is_crowded())
             && !spread.flood_guard().is_throttled(replica.ledger())
             && self.publisher.waits_for().map(left).is_some_and(is_due)
