@@ -157,6 +157,11 @@ fn of_a_lone_voter() -> Vec<Message> {
     vec![Message::Tender(tender), Message::AskPatience]
 }
 
+fn of_a_return() -> Vec<Message> {
+    let (rules, identity) = ((&[2; 32], Scheme::Bls), Identity::from_secret([1; 32]));
+    vec![Message::Return(Application::new(rules, &identity, contact(), ROUND, 9).into())]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -198,6 +203,7 @@ fn each_frame_has_the_bytes_that_are_listed_for_it() {
         of_leaps(),
         of_the_list(),
         of_a_lone_voter(),
+        of_a_return(),
     ]
     .concat();
     let mut listing = String::new();
