@@ -175,7 +175,8 @@ pub const EARLY_ROUNDS: u32 = 2;
 /// How long after a round's end hubs still admit its parcels. This allows for jitter and for the
 /// error of two clocks.
 pub fn cutoff(round: Duration) -> Duration {
-    round * 3 / 25
+    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("CUT").map_or(12, |it| it.parse().unwrap()));
+    round * *V / 100
 }
 
 /// Under half of what a hub serves among 10,000 members, since one of a few strong lines is likely to relay too.
@@ -252,7 +253,7 @@ pub fn shift_of(round: Round) -> usize {
 /// How many feeders so many hubs serve. Each hub then sends them one and a half times the stream, and the largest
 /// council has a place for every seat within two hops of a feeder.
 pub fn feeders(version: LedgerVersion, hubs: usize) -> usize {
-    if version < LedgerVersion::V3 { LEAST_FEEDERS } else { (hubs * 3 / 4).max(LEAST_FEEDERS) }
+    if version < LedgerVersion::V3 { LEAST_FEEDERS } else { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("FEED").map_or(75, |it| it.parse().unwrap())); (hubs * *V / 100).max(LEAST_FEEDERS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

@@ -202,3 +202,6 @@ pub use types::{
 };
 pub use types::{delta, pieces};
 pub use wire::{GameProfile, GameState, Profile};
+
+#[doc(hidden)] #[macro_export]
+macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| std::env::var($n).ok().map(|it| it.parse().unwrap())); V.unwrap_or($d) }} }

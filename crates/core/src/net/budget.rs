@@ -115,7 +115,7 @@ impl Budget {
 
     /// How often a busy peer acts. Each tick costs a wake-up, and a packet to each link that has mail.
     pub fn tick(&self) -> Duration {
-        World::tick_of(self.round).mul_f64(self.interval.mean_stride())
+        World::tick_of(self.round).mul_f64(self.interval.mean_stride() * crate::k!("TICK", 1.0))
     }
 
     /// How much sooner to set an alarm that must not be late.

@@ -156,7 +156,11 @@ impl Publishing {
         self.publisher.call((cx.net.now, clock), ticket, content);
         // What leaves early has time to be mended on its way, and a peer that seldom calls saves no signature by waiting.
         let pause = cx.net.now.since(std::mem::replace(&mut self.called, cx.net.now));
-        let is_seldom = pause >= cx.net.round.mul_f64(SELDOM_ROUNDS);
+        let is_seldom = pause >= cx.net.round.mul_f64(crate::k!("SELDOM", SELDOM_ROUNDS));
+        let gap = crate::k!("PACE", 99.0);
+        let is_seldom = is_seldom || (cx.net.now.since(self.stamped) >= cx.net.round.mul_f64(gap));
+        let fr = f64::from(clock.1) / 256.0;
+        let is_seldom = is_seldom || (fr >= crate::k!("MID", 9.0) && fr < crate::k!("MID2", 9.0) && cx.net.now.since(self.stamped) >= cx.net.round.mul_f64(0.4));
         if is_seldom && spread.gossip().ingress.is_in_use() && !cx.net.budget.is_sluggish() {
             self.publisher.hurry();
         }
@@ -398,7 +402,10 @@ impl Publishing {
         let haste =
             tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped));
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
-        if haste.is_some_and(|it| it.is_due) {
+        let fl = crate::k!("FLUSH", 0.0);
+        let left = replica.clock().end_of(clock.0).since(cx.net.now + lead);
+        let is_mid = fl > 0.0 && left <= cx.net.round.mul_f64(fl + 0.005) && cx.net.now.since(self.stamped) + left > cx.net.round.mul_f64(fl + 0.02) && spread.gossip().ingress.is_in_use() && self.publisher.longest_wait(cx.net.now) + left >= cx.net.round.mul_f64(fl);
+        if is_mid || haste.is_some_and(|it| it.is_due) {
             self.publisher.hurry();
         }
         let net = &cx.net;
@@ -450,6 +457,8 @@ impl Publishing {
                 Time(replica.clock().end_of(round).0.saturating_sub(lead.as_micros() as u64))
             && end > cx.net.now
         {
+            let mid = Time(end.0.saturating_sub((crate::k!("FLUSH", 0.0) * 1e5) as u64));
+            if mid > cx.net.now { cx.ticks.by(mid); }
             cx.ticks.by(tempo::signing_time(cx, replica, end));
         }
     }

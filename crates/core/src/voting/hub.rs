@@ -173,6 +173,7 @@ impl Voting {
             && (open.admissions.admit(parcel, Some(share))
                 || cx.rate_limits.replies.covers(cx.net.now, from.0, REPLY_COST))
         {
+            if crate::k!("PASS", 0.0) > 0.0 { cx.ticks.by(cx.net.now); }
             cx.net.counters.admitted_parcels += 1;
             let acknowledgement = [Frame::Have(round, vec![name])];
             cx.net.send_frames((from.0, None), Some(Class::Timed), acknowledgement);

@@ -110,8 +110,8 @@ impl Count {
             return None;
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
-        let patience = (record.lag + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
-        let deadline = (record.probation == 0 && !self.certified).then(|| net.now + patience);
+        let patience = (record.lag.max(net.round) + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
+        let deadline = (record.missed.count_ones() <= MISSED_OF_EIGHT && !self.certified).then(|| net.now + patience);
         let begun = Race { began: net.now, has_backers: false, deadline, is_over: false };
         let race = self.race.get_or_insert(begun);
         if backers >= thresholds.fast_quorum() && !std::mem::replace(&mut race.has_backers, true) {
@@ -135,10 +135,11 @@ impl Count {
     pub(super) fn holders_gathering_time(&self, net: &Net) -> Duration {
         let votes = &self.tally.votes;
         let holders = votes.iter().filter(|it| it.memory() == Memory::Holding).count();
-        let rounds = match holders.cmp(&(votes.len() * HOLDERS_PERCENT).div_ceil(100)) {
-            Ordering::Less => HOLDERS_GATHER_ROUNDS[0],
+        if holders == (votes.len() * crate::k!("HOLD1", 0.0) as usize).div_ceil(100) { return Duration::ZERO; }
+        let rounds = match holders.cmp(&(votes.len() * crate::k!("HOLD", 80.0) as usize).div_ceil(100)) {
+            Ordering::Less => crate::k!("HG", HOLDERS_GATHER_ROUNDS[0]),
             Ordering::Equal => return Duration::ZERO,
-            Ordering::Greater => HOLDERS_GATHER_ROUNDS[1],
+            Ordering::Greater => crate::k!("HG2", HOLDERS_GATHER_ROUNDS[1]),
         };
         net.round.mul_f64(rounds) + net.budget.slack()
     }
