@@ -68,6 +68,10 @@ impl Tempo {
     /// Takes the next round, whose parcels have this [`end_of`]. Returns the part of its period that it takes.
     pub fn pass(&mut self, round: Round, end: Option<End>) -> Extent {
         let (start, period) = (self.fraction, self.period_of(round));
+        if halves() && start == 0 && round.0 > 8 {
+            (self.fraction, self.early, self.last_early) = (128, self.early + 1, round);
+            return Extent::part(0, 128);
+        }
         // An end in an earlier period counts too. World time is then ahead, and waits for the clocks.
         match end.map(|it| it.since_start_of(period)).filter(|&it| it < 256 && self.credit > 0) {
             Some(end) => {
@@ -83,6 +87,12 @@ impl Tempo {
             }
         }
     }
+}
+
+/// Trial: every period has two rounds.
+pub fn halves() -> bool {
+    static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("HALVES").is_ok());
+    *V
 }
 
 /// The end that a parcel names for its round.

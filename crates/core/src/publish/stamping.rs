@@ -393,6 +393,7 @@ impl Publishing {
         let (lead, grace) = (lead + head_start(net, spread), grace + head_start(net, spread));
         let mut clock = net.budget.stretch(replica.clock().read(net.now + lead));
         let grace = (256.0 * grace.div_duration_f64(net.budget.interval_at(clock.0))) as u8;
+        let grace = grace.saturating_add(if crate::chain::tempo::halves() && clock.1 >= 128 { 128 } else { 0 });
         // Seats wait a stable age after they have opened a round, even if it has ended by then.
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));

@@ -26,6 +26,14 @@ impl Replica {
         let (ledger, mut cuts) = (&self.ledger, Vec::new());
         let mut tempo = ledger.tempo;
         let (is_brisk, has_credit) = (tempo.allowed > 0, tempo.credit() > 0);
+        if crate::chain::tempo::halves() {
+            for round in (ledger.head.0 + 1..=self.window.last().0).map(Round) {
+                if !tempo.pass(round, None).ends_period() {
+                    cuts.push((round, tempo.fraction));
+                }
+            }
+            return self.clock.plan(ledger.tempo.early, cuts);
+        }
         if tempo == Default::default() {
             return;
         }

@@ -222,6 +222,7 @@ impl Voting {
         let net = &mut cx.net;
         let hubs = &self.exchange.hubs;
         let (current, stride) = (clock.read(net.now).0, net.budget.stride());
+
         if current <= self.busy_round + BUSY_ROUNDS * stride
             && net.budget.carrier(current) == current
             && let Some(open) = window.open_mut(current)

@@ -171,6 +171,10 @@ impl Exchange {
         }
     }
 
+    pub fn is_near_a_proof(&self) -> bool {
+        self.counts.values().any(|it| it.race.is_some_and(|it| !it.is_over))
+    }
+
     /// Whether it wants its seats to hold their sets.
     pub fn asks_to_hold(&self, net: &Net) -> bool {
         let Record { missed, probation, .. } = self.record;
