@@ -892,7 +892,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
 - [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
 - [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
-- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
+- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stayed until 7600
+- [7600](7600-one-limiter-and-folders-by-role.md) One rate limiter, and the hot path in folders by role
 - [6000](6000-two-shifts-of-hubs.md) Two shifts of hubs take the rounds in turn, and idle machines need no slow start
 - [6001](6001-where-the-time-goes-among-10000.md) Where the time goes among 10,000 peers, beside its floor
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
