@@ -21,7 +21,9 @@ It needed the two turns because it read the time, and then checked a turn's sign
 
 ## The two changes
 
-**Signing first.** A peer that is short of time in a world that is not publishes in a step of its own, before the tick. That is too short to be interrupted often. Its lead has half of its slack in place of its turns, and nothing for its noisy clock. It signs at once if its next turn could be too late.
+**Signing first.** A peer that is short of time in a world that is not publishes in a step of its own, before the tick. That is too short to be interrupted often. Its lead has its slack in place of its turns (a third or half of it in the runs here, and all of it after [a trial among 1,000](7202-a-thousand-real-peers-at-the-end.md)), and nothing for its noisy clock. It signs at once if its next turn could be too late.
+
+The driver asks for that step with `publish_first`. At first `handle_timeout` took it unasked, and three tests in `starvation.rs` failed, whose model of a driver calls that once in a turn and so got half of its ticks.
 
 **Sparing a starved sixth.** A peer that finds over a sixth of its neighbours both slow and in need of all the relief there is asks the world to skip three rounds of four. Peers still skip what their median neighbour asks for, so most must find that. A tenth of liars cannot do it, and a sixth can already deny the world its fast proofs.
 
@@ -34,7 +36,7 @@ These runs lasted 12 s, on seeds 66032 and 66033, and lost up to 3.1 cores to ot
 | The upper quintile | 969; 939 | 2,544; 2,146 | 0; 0 | 0; 0 | 174; 158 |
 | Both | 872; 926 | 1,428; 1,851 | 0; 34 | 0; 0 | 69; 68 |
 
-Signing first gains nothing while the cores stay full, and 300 to 1,100 ms once they do not. It repeated no more parcels, and no peer stamped more than 111 events again.
+Signing first gains nothing while the cores stay full, and 300 to 1,100 ms once they do not. No peer repeated more than four parcels, or stamped more than 111 events again, where it had been 100.
 
 ## Forms of the second change
 
