@@ -911,3 +911,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
 - [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
 - [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
+- [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
