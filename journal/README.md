@@ -902,6 +902,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
+- [7100](7100-the-waits-of-a-healthy-round.md) The waits of a healthy round: busy publishers sign sooner on short paths, and one continent still misses 380 ms
+- [7101](7101-rounds-of-half-a-period.md) Rounds of half a period in worlds with hubs, which are not merged
 - [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
 - [7500](7500-a-gap-that-is-not-final.md) A gap in skipped history is never final: searching again, and layers of fetched history
 - [7501](7501-a-return-needs-no-window.md) A former member publishes as soon as its return is sealed, and what the fence protects
