@@ -157,11 +157,16 @@ impl Restart {
         self.vote_count.on_synced();
     }
 
-    /// Looks for this run's nonce in a block, without which a seat could have voted through `last`.
-    pub fn on_block(&mut self, cx: &mut Context, (ledger, block): (&Ledger, &Block), last: Round) {
-        // Only a return makes an entry that begins with the next round.
-        let has_returned =
-            ledger.roster.find(cx.me).is_some_and(|(_, it)| it.since == block.round() + 1);
+    /// Looks for this run's nonce in a block, before which the peer `was_listed` or not, and a seat could have voted through `last`.
+    pub fn on_block(
+        &mut self,
+        cx: &mut Context,
+        (ledger, block): (&Ledger, &Block),
+        (was_listed, last): (bool, Round),
+    ) {
+        // An older join may begin with the next round too, and an earlier run may have seen that.
+        let has_returned = !was_listed
+            && ledger.roster.find(cx.me).is_some_and(|(_, it)| it.since == block.round() + 1);
         if let Some(note) = self.fence.on_block(block, (last, has_returned), cx.me) {
             cx.append(note.into());
         }

@@ -1,8 +1,9 @@
 //! A former member that starts again publishes as soon as its return is sealed, and votes only past its fence.
 
-use murmuration_core::wire::{Frame, Message};
+use murmuration_core::wire::{Application, Change, Frame, Message};
 use murmuration_core::{Phase, Record};
 
+use crate::forgery::round_under_way;
 use crate::village::{Village, identity};
 
 const PLAYER: usize = 3;
@@ -25,6 +26,23 @@ impl Village {
             }
         }
         panic!("it is still there")
+    }
+
+    /// Starts a peer whose requests to return reach nobody, and gives the application in the first.
+    fn withhold_return(&mut self, index: usize) -> Box<Application> {
+        let (sender, applications) = std::sync::mpsc::channel();
+        self.forger = Some(Box::new(move |_, _, frame| {
+            if let Frame::Message(Message::Return(application)) = frame {
+                _ = sender.send(application.clone());
+                *frame = Frame::Message(Message::CallRoll);
+            }
+        }));
+        self.start(index, 0);
+        let first = (0..500).find_map(|_| {
+            self.run(0.01);
+            applications.try_recv().ok()
+        });
+        first.expect("it applies")
     }
 
     /// Starts a peer, and gives the seconds until it is live.
@@ -76,6 +94,28 @@ fn a_player_that_restarts_just_after_its_return_sits_out_a_window_even_with_a_di
     village.run(0.02);
     village.swap_disk(PLAYER, backup);
     assert!(village.time_to_live(PLAYER) > 3.2);
+}
+
+/// An earlier run may have seen that entry, and signed for the rounds after the one that seals the nonce.
+#[test]
+fn a_return_that_a_sponsor_times_for_the_eve_of_an_earlier_join_lifts_no_fence() {
+    let mut village = Village::in_whole_periods(4);
+    village.see_off(PLAYER, true);
+    let earlier = village.withhold_return(PLAYER);
+    village.cut_power(PLAYER);
+    let later = village.withhold_return(PLAYER);
+    village.with(1, |peer, now| peer.publish_change(now, Change::Join(earlier)));
+    village.run(1.0);
+    let since = village
+        .with(1, |it, _| it.ledger().unwrap().roster.find(identity(PLAYER).id()).unwrap().1.since);
+    while round_under_way(&mut village, 1) + 1 < since {
+        village.run(0.01);
+    }
+    village.with(1, |peer, now| peer.publish_change(now, Change::Return(later)));
+    village.run(2.5);
+    assert_eq!(village.phase(PLAYER), Phase::CatchingUp);
+    village.run(2.0);
+    assert!(village.accepts(PLAYER, "back"));
 }
 
 #[test]
