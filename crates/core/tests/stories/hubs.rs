@@ -431,7 +431,7 @@ fn a_busy_publisher_on_short_paths_leaves_only_its_last_calls_for_the_rounds_end
         let times = village.with(publisher, |peer, _| peer.stages().times_ms.clone());
         let waits = times.values().filter_map(|it| it.get(&Stage::CallToStamp)).flatten();
         // Three quarters of a round and a tick. If all waited for the round's end, one in six would wait longer.
-        let longer: u64 = waits.filter(|it| *it.0 > 82).map(|it| u64::from(*it.1)).sum();
+        let longer: u64 = waits.filter(|it| *it.0 > 82).map(|it| it.1).sum();
         assert!(longer <= 2, "seed {seed}: {times:?}");
     }
 }
