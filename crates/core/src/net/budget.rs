@@ -27,6 +27,8 @@ const USUAL_ROUND: Duration = Duration::from_millis(100);
 const RELAY_TURNS: f64 = 20.0;
 /// The world spares its starved voters once they are over one in so many. It has lost its fast proofs to them by then.
 const STARVED_ONE_IN: usize = 6;
+/// A peer takes itself to be starved alone only after so many rounds, since a world is not known to be slow at once.
+const ALONE_AFTER: u8 = 12;
 /// Few waits for the processor are longer than this many times their mean.
 const LONGEST_WAITS: u32 = 4;
 /// The pressure in a world that is behind although it skips all that it can. It cuts the busiest publishers.
@@ -46,6 +48,8 @@ pub(crate) struct Budget {
     /// How long it has run since a pause, while that is short.
     since_pause: Option<Duration>,
     interval: Interval,
+    /// In how many more of the last rounds it was short of time than not, since the world was last slow.
+    rounds_alone: u8,
 }
 
 impl Budget {
@@ -92,6 +96,11 @@ impl Budget {
     ) {
         let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
             + relay.div_duration_f64(self.round) / RELAY_TURNS;
+        self.rounds_alone = match (self.is_world_slow(), self.is_short_of_time()) {
+            (true, _) => 0,
+            (false, true) => (self.rounds_alone + 1).min(2 * ALONE_AFTER),
+            (false, false) => self.rounds_alone.saturating_sub(1),
+        };
         let usual = quantile(voters.iter().map(|it| it.1), 0.5).unwrap_or(0);
         let is_starved =
             |it: &&(u8, u8)| unpack_delay(it.0) > self.round / 2 && it.1 >= MOST_WANTED;
@@ -179,7 +188,7 @@ impl Budget {
 
     /// Whether it is, in a world that has time. It then sends its own parcels before it does anything else.
     pub fn is_starved_alone(&self) -> bool {
-        self.is_short_of_time() && !self.is_world_slow()
+        self.is_short_of_time() && self.rounds_alone >= ALONE_AFTER
     }
 
     /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns.
