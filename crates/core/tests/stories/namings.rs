@@ -18,7 +18,7 @@ pub fn hosted(named: &[usize], size: usize) -> Village {
     hosted_with(named, size, |_| {})
 }
 
-fn hosted_with(named: &[usize], size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
+pub fn hosted_with(named: &[usize], size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
     let voters = if named.is_empty() { size } else { named.len() };
     let mut village = Village::with_settings(voters, |it| {
         it.world.voters = ids(named);
@@ -35,7 +35,7 @@ fn signed(village: &mut Village, at: usize, signer: usize, named: &[usize]) -> N
     Naming::sign(&village.world, &identity(signer), &present, &ids(named))
 }
 
-fn name(village: &mut Village, at: usize, named: &[usize]) -> Result<(), Rejected> {
+pub fn name(village: &mut Village, at: usize, named: &[usize]) -> Result<(), Rejected> {
     let command = OwnerCommand::Name(signed(village, at, OWNER, named));
     enact(village, at, &command)
 }

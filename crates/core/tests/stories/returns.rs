@@ -83,6 +83,21 @@ fn a_sponsor_that_makes_a_join_of_a_return_only_delays_it() {
     assert!(village.accepts(PLAYER, "back"));
 }
 
+#[test]
+fn a_sponsor_that_makes_a_return_of_a_join_does_the_newcomer_no_harm() {
+    let mut village = Village::of(3);
+    village.forger = Some(Box::new(|_, _, frame| {
+        if let Frame::Message(Message::Apply(application)) = frame {
+            *frame = Frame::Message(Message::Return(application.clone()));
+        }
+    }));
+    village.add(0);
+    village.settle();
+    assert!(village.accepts(PLAYER, "new"));
+    assert!(village.with(0, |it, _| it.ledger().unwrap().roster.former().is_empty()));
+    village.assert_one_world(0..4);
+}
+
 /// The first run's return is sealed, so the roster that the second finds proves nothing about the first's parcels.
 #[test]
 fn a_player_that_restarts_just_after_its_return_sits_out_a_window_even_with_a_disk_from_before() {
