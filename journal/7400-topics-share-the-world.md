@@ -25,7 +25,7 @@ Only the chosen one was built.
 Among n topics, each has an nth of each pool's rate and floor, and of four whole rules. Cheaters can thus take about 9,300 million steps at once, against 3,300 with no topics, and 650 million a second.
 With a share of one whole rule, 1,024 topics would have left a rule under a million steps, which is ten usual moves.
 
-Each event adds 160,000 steps to its topic's common pool, and a rule is offered at least that much of what a pool holds. So a usual move is never put off, however busy its topic is and whatever cheaters do, which is more than a game with no topics promises.
+Each event adds 160,000 steps to its topic's common pool, and a rule is offered at least that much of what a pool holds. So a usual move is never put off, unless `joined` runs before it, however busy its topic is and whatever cheaters do, which is more than a game with no topics promises.
 The ledger bounds the events. At 2,000 a second they add 320 million steps, and at the default capacity of about 8,000 they add 1,300 million. The whole is then about half a core for usual rules, but nearly three for a game whose endless move only copies memory.
 
 A draw cannot be divided. A draw's check and value took about 7 ms of a busy core and an application's check 1.6 ms, so an election among 24 applicants is about 55 ms.

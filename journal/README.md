@@ -912,5 +912,7 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced
 - [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
 - [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
+- [7402](7402-rules-frames-and-a-modules-first-copy.md) A rule's time, the causes of long frames, a page's worst move, and why a module's first copy is slow
+- [7403](7403-rules-what-was-required.md) Rules in a module: what was required, and what was measured
 - [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
 - [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
