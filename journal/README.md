@@ -916,3 +916,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7403](7403-rules-what-was-required.md) Rules in a module: what was required, and what was measured
 - [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
 - [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
+- [7820](7820-a-second-reader-of-tenders-and-returns.md) A second reader of tenders, returns and gaps: a join that looked like a return
