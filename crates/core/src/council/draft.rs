@@ -207,7 +207,7 @@ impl Admissions {
     }
 
     /// The other hubs whose reports have not come in full.
-    pub fn unheard(&self, me: PeerId, council: &Council) -> impl Iterator<Item = PeerId> {
+    fn unheard(&self, me: PeerId, council: &Council) -> impl Iterator<Item = PeerId> {
         let is_heard = |id| self.claims.get(&id).is_some_and(|it| it.is_whole);
         council.hub_ids().filter(move |&id| id != me && !is_heard(id))
     }

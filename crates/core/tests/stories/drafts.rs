@@ -4,10 +4,9 @@ use murmuration_core::vote::Digest;
 use murmuration_core::wire::{
     DraftPart, Flags, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId,
 };
-use murmuration_core::{Role, Round, Stage, Status};
+use murmuration_core::{Round, Status};
 
 use crate::forgery::tell;
-use crate::one_vote::trade;
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;
@@ -127,16 +126,4 @@ fn a_lone_call_is_on_its_way_to_the_feeders_before_its_round_ends() {
     village.publish(publisher, "lone").unwrap();
     village.run(0.05);
     assert!(passed.get());
-}
-
-#[test]
-fn drafts_wait_only_once_for_the_reports_of_hubs_that_have_died() {
-    let (mut village, hubs) = town();
-    let traders = Vec::from_iter((0..SIZE).filter(|it| !hubs.contains(it)).take(12));
-    trade(&mut village, &traders, 15);
-    hubs[..3].iter().for_each(|&it| village.cut_power(it));
-    trade(&mut village, &traders, 15);
-    let drafts =
-        village.with(hubs[3], |peer, _| peer.stages().times_ms[&Role::Hub][&Stage::Draft].clone());
-    assert_eq!(drafts.range(300..).map(|it| it.1).sum::<u64>(), 1, "{drafts:?}");
 }

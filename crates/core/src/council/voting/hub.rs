@@ -228,7 +228,7 @@ impl Voting {
             open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);
         }
         // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
-        let (mut is_held, mut silent) = (false, Vec::new());
+        let mut is_held = false;
         let (mut empty_rounds, mut lulls, mut is_untold) = (0, Vec::new(), false);
         let tell_seats = |net: &mut Net, council: &Council, parts: &[DraftPart]| {
             for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
@@ -280,10 +280,6 @@ impl Voting {
                 if is_held {
                     continue;
                 }
-                // In a sluggish world they may only be slow.
-                if overdue >= net.duration(timeouts::LATE_REPORTS) && !net.budget.is_sluggish() {
-                    silent.extend(open.admissions.unheard(cx.me, council));
-                }
             }
             if open.admissions.is_busy(council) {
                 self.busy_round = open.round;
@@ -302,7 +298,6 @@ impl Voting {
         {
             open.draft.is_empty |= lulls.iter().any(|it| it.empty_rounds().contains(&open.round));
         }
-        silent.into_iter().for_each(|hub| self.exchange.hubs.on_no_report(hub));
     }
 
     /// Has its seats give up a draft whose set they will never have, and doubts whoever caused that.
