@@ -159,8 +159,16 @@ def play(player: Player, seconds: float) -> list[float]:
 
 def measure(options: argparse.Namespace, world: World, members: int, languages: list[str]) -> dict[str, list[float]]:
     module = str(world.folder / "land.wasm")
-    subprocess.run([world.program, "game", "build", ROOT / "bench/land.js", "--out", module], check=True, capture_output=True)
-    flags = ["--gateway-listen", f"{NEAR}:7000", "--gateway-advertise", f"{FAR}:7000", *["--voters", "host"] * options.lone]
+    subprocess.run(
+        [world.program, "game", "build", ROOT / "bench/land.js", "--out", module], check=True, capture_output=True
+    )
+    flags = [
+        "--gateway-listen",
+        f"{NEAR}:7000",
+        "--gateway-advertise",
+        f"{FAR}:7000",
+        *["--voters", "host"] * options.lone,
+    ]
     host, ask = world.daemon("host", "--game", module, *flags)
 
     def invitation(language: str) -> str:
@@ -200,7 +208,10 @@ def main() -> None:
                 world = World(options.built.resolve(), Path(folder), endings)
                 for name, times in measure(options, world, members, languages).items():
                     p50, p99, most = (sorted(times)[round(it * (len(times) - 1))] for it in (0.5, 0.99, 1))
-                    print(f"{members} members, {name}: p50 {p50:.0f}, p99 {p99:.0f}, most {most:.0f} ms of {len(times)}", flush=True)
+                    print(
+                        f"{members} members, {name}: p50 {p50:.0f}, p99 {p99:.0f}, most {most:.0f} ms of {len(times)}",
+                        flush=True,
+                    )
 
 
 if __name__ == "__main__":
