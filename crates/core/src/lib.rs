@@ -18,7 +18,8 @@
 //!
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
-//!    that names the round (`publish/publisher.rs`). In a small world, name an early end for it (`publish/tempo.rs`).
+//!    that names the round (`publish/publisher.rs`). In a small world, name an early end for it (`publish/tempo.rs`),
+//!    and let a lone voter choose among several rounds (`publish/tenders.rs`).
 //! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again unless two admit it by
 //!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
