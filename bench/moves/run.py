@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a move from its call to its outcome, among real members with default settings and a delay between them.
 
-    bench/moves/run.py [--members 4 8] [--lone] [--round-trip-ms 40] [--seconds 60] [LANGUAGE...]
+    bench/moves/run.py [--languages http] [--members 4 8] [--lone] [--round-trip-ms 40] [--seconds 60]
 
 A language is http, rust, node, python, csharp, c or page. Each has one player, which is a member, or for a page a client
 of the host. The host and any other members are daemons that play over HTTP. Every player makes a move, waits for its
@@ -188,7 +188,7 @@ def measure(options: argparse.Namespace, world: World, members: int, languages: 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("languages", nargs="*", default=["http"])
+    parser.add_argument("--languages", nargs="+", default=["http"])
     parser.add_argument("--built", type=Path, default=ROOT / "target/release", help="the folder of the programs")
     parser.add_argument("--members", type=int, nargs="+", default=[4, 8])
     parser.add_argument("--lone", action="store_true")
