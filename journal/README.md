@@ -902,6 +902,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
+- [7100](7100-the-waits-of-a-healthy-round.md) The waits of a healthy round: busy publishers sign sooner on short paths, and one continent still misses 380 ms
+- [7101](7101-rounds-of-half-a-period.md) Rounds of half a period in worlds with hubs, which are not merged
 - [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
 - [7500](7500-a-gap-that-is-not-final.md) A gap in skipped history is never final: searching again, and layers of fetched history
 - [7501](7501-a-return-needs-no-window.md) A former member publishes as soon as its return is sealed, and what the fence protects
@@ -910,4 +912,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced
 - [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
 - [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
+- [7402](7402-rules-frames-and-a-modules-first-copy.md) A rule's time, the causes of long frames, a page's worst move, and why a module's first copy is slow
+- [7403](7403-rules-what-was-required.md) Rules in a module: what was required, and what was measured
 - [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
+- [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
+- [7820](7820-a-second-reader-of-tenders-and-returns.md) A second reader of tenders, returns and gaps: a join that looked like a return
