@@ -235,7 +235,8 @@ impl Haste {
         if is_calm(cx, replica, round) {
             // The ends that are left share the rest of the period evenly.
             let last = replica.last_busy_end(round);
-            let rest = end.since(last).min(net.round) / (u32::from(open.credit) + 1);
+            let rest = clock.end_of_period(round).since(last).min(net.round)
+                / (u32::from(open.credit) + 1);
             // The voter paces the rounds that tenders end.
             let is_tender = self.is_direct && replica.lone_voter(cx) != Some(cx.me);
             end = end.min(if is_tender { heard } else { heard.max(last + rest) });
