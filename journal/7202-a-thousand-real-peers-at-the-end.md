@@ -7,3 +7,37 @@
 3. Why did the loss of a third stop the world for 4.7 s? The simulator gives 0.7 to 1.8 s.
 
 The smallest cluster that can tell is that of the earlier runs: 48 machines of 8 cores.
+
+All runs are real, of `skyreach` at 2,000 events a second, built without link-time optimisation. The machines were virtual, and their tunnels had a round trip of about 4 ms. *Stolen* gives the cores that other tenants took from the median machine and the worst. No run had a violation.
+
+## The lead of a starved publisher
+
+These ran in turn for 30 s on seed 66201, with `--genesis`. None had a miss or a hung call, and all but the fifth passed.
+
+| Signing first, with this much of the slack | Stolen | p50, p99 (ms) | From a call to its round's end, p99 (ms) |
+|---|---|---|---|
+| Off | 0.5, 3.8 | 576, 808 | 216 |
+| Half | 0.5, 2.8 | 587, 1,123 | 236 |
+| **All** | 0.4, 2.7 | 573, 722 | 176 |
+| Off | 0.5, 3.3 | 572, 847 | 240 |
+| Half | 0.4, 4.9 | 568, 985 | 228 |
+| A quarter | 0.4, 3.3 | 572, 779 | 224 |
+
+The machines' luck outweighs the change, so **no gain is shown at this size.** The second run had the only contested round, which a parcel that barely made its cutoff could cause. We kept the whole slack as the safest. Under 2% of the peers were starved at a time, and the world skipped no rounds for them.
+
+## The final runs
+
+These ran in turn on other machines, for 180 s with real joins. None had a miss or a hung call.
+
+| Build | Seed | Stolen | p50, p99 (ms) | Slowest (ms) | The worst peer's p99 (ms) | Most of a line |
+|---|---|---|---|---|---|---|
+| `342e81a9` | 66311 | 0.5, 3.9 | **593, 1,009** | 4,511 | 2,694 | 49% |
+| `01a52e50` | 66311 | 0.4, 3.4 | 726, 966 | 4,226 | 1,673 | 52% |
+| `342e81a9` | 66312 | 0.5, 3.4 | **578, 829** | 3,989 | 2,516 | 48% |
+
+**`skyreach` did not pass, and 900 ms held on one seed of two.** It allows the worst peer a p99 of 2,000 ms, and the slowest delivery 4,000. On the same seed the last release had the better tail, and a median that was 133 ms worse.
+
+No round was contested. In the first run the eight peers with the most slow rounds were all on the two machines that lost nearly half of their cores, where peers waited for one half of the time. Those are 4% of the peers, so they set the p99.
+The last release probably spares them by using every second round, which its median suggests and we did not trace. The new build uses every round while its median voter has time.
+
+**The roofline** is about 700 ms, which is the p99 of the calmest half seconds. A machine of 21 peers needs over 4 of its 8 cores, so one that loses 4 cannot keep up with every round. To pass there, either a peer must be a fifth cheaper, or the whole world must slow down for 4% of its peers, which liars could then demand too.
