@@ -41,3 +41,29 @@ No round was contested. In the first run the eight peers with the most slow roun
 The last release probably spares them by using every second round, which its median suggests and we did not trace. The new build uses every round while its median voter has time.
 
 **The roofline** is about 700 ms, which is the p99 of the calmest half seconds. A machine of 21 peers needs over 4 of its 8 cores, so one that loses 4 cannot keep up with every round. To pass there, either a peer must be a fifth cheaper, or the whole world must slow down for 4% of its peers, which liars could then demand too.
+
+These runs predate a last change, which has a starved peer sign first only once its want of time has lasted (journal 7701).
+
+## A third of the machines fail
+
+Sixteen machines were cut off or lost power at full load, after real joins. Each row had other machines, and every accepted event was delivered.
+
+| Build | Seed, seconds | Faults | Longest stop (s) | Hung calls | Misses |
+|---|---|---|---|---|---|
+| The trial of signing first | 66202, 75 | Two cuts, of 15 and 12 s | 2.8 | 2,102 | 0 |
+| `342e81a9` | 66313, 100 | A cut of 15 s, and one of 23 s in which they lost power | **12.8** | 3,874 | 29,079 |
+| **That, with the change of `af9e1069`** | 66313, 100 | A cut of 15 s, and a power loss of 12 s | **2.4** | 132 | 0 |
+
+**The second run found a regression that was half an hour old.** Its first cut stopped the world until the heal. `67d7102b` had let a hub stop waiting for the reports of hubs that had died, unless it was sluggish. We suppose that hubs then drafted out of step, and did not trace that.
+The same commit changed the trees too, but only above 512 members. So we compared the builds before and after among 240 simulated peers, in [`third-cut-off`](../scenarios/known/third-cut-off.toml), on seeds 1 to 8.
+
+| | Longest stop (ms) | Hung calls |
+|---|---|---|
+| `579b6652` | 1,456; 1,531; 535; 1,787; 887; 1,250; 1,143; 568 | 10 on one seed |
+| `342e81a9` | 3,409; 1,664; 1,060; 3,269; 884; 1,481; 1,082; 570 | 6,520 on three |
+
+`af9e1069` took that wait's change out. One real run with it and one without do not prove that it was the whole cause of the 12.8 s.
+
+**What is left is the rounds that were under way.** Every loss was followed by contested rounds, and then the world went on with two votes, at a median of 800 to 900 ms. With a third gone, nearly nine in ten of the rest must prevote one set. A seat that sees an outage takes no redraft, so it needs a timeout and a suggestion by gossip, of whose links a third are dead.
+When a quarter were cut off in one simulated run, no round was contested and the world stopped for 484 ms. Among 400 and 600 simulated peers a third stopped it for 0.7 to 1.8 s, on five runs. Real peers take up to twice that, and the earlier runs' 1.6 and 4.7 s are probably the same thing with other luck.
+The roofline is one timeout and one more vote, or about 1.2 s. No policy was tried, and `known_issue_long_search_the_world_stops_for_over_a_second_when_a_third_are_cut_off` stands for it.

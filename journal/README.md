@@ -917,3 +917,6 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
 - [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
 - [7820](7820-a-second-reader-of-tenders-and-returns.md) A second reader of tenders, returns and gaps: a join that looked like a return
+- [7200](7200-calls-behind-the-cores-lock.md) Calls that waited behind a request for the status, at a starved peer
+- [7201](7201-starved-peers-and-their-leads.md) A starved publisher signs first, and the world skips rounds for a starved sixth
+- [7202](7202-a-thousand-real-peers-at-the-end.md) A thousand real peers with no miss, and a regression that the loss of a third found
