@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a move from its call to its outcome, among real members with default settings and a delay between them.
 
-    bench/moves/run.py [--members 4 8] [--lone] [--round-trip-ms 40] [--seconds 60] [LANGUAGE...]
+    bench/moves/run.py [--languages http] [--members 4 8] [--lone] [--round-trip-ms 40] [--seconds 60]
 
 A language is http, rust, node, python, csharp, c or page. Each has one player, which is a member, or for a page a client
 of the host. The host and any other members are daemons that play over HTTP. Every player makes a move, waits for its
@@ -159,8 +159,16 @@ def play(player: Player, seconds: float) -> list[float]:
 
 def measure(options: argparse.Namespace, world: World, members: int, languages: list[str]) -> dict[str, list[float]]:
     module = str(world.folder / "land.wasm")
-    subprocess.run([world.program, "game", "build", ROOT / "bench/land.js", "--out", module], check=True, capture_output=True)
-    flags = ["--gateway-listen", f"{NEAR}:7000", "--gateway-advertise", f"{FAR}:7000", *["--voters", "host"] * options.lone]
+    subprocess.run(
+        [world.program, "game", "build", ROOT / "bench/land.js", "--out", module], check=True, capture_output=True
+    )
+    flags = [
+        "--gateway-listen",
+        f"{NEAR}:7000",
+        "--gateway-advertise",
+        f"{FAR}:7000",
+        *["--voters", "host"] * options.lone,
+    ]
     host, ask = world.daemon("host", "--game", module, *flags)
 
     def invitation(language: str) -> str:
@@ -180,7 +188,7 @@ def measure(options: argparse.Namespace, world: World, members: int, languages: 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("languages", nargs="*", default=["http"])
+    parser.add_argument("--languages", nargs="+", default=["http"])
     parser.add_argument("--built", type=Path, default=ROOT / "target/release", help="the folder of the programs")
     parser.add_argument("--members", type=int, nargs="+", default=[4, 8])
     parser.add_argument("--lone", action="store_true")
@@ -200,7 +208,10 @@ def main() -> None:
                 world = World(options.built.resolve(), Path(folder), endings)
                 for name, times in measure(options, world, members, languages).items():
                     p50, p99, most = (sorted(times)[round(it * (len(times) - 1))] for it in (0.5, 0.99, 1))
-                    print(f"{members} members, {name}: p50 {p50:.0f}, p99 {p99:.0f}, most {most:.0f} ms of {len(times)}", flush=True)
+                    print(
+                        f"{members} members, {name}: p50 {p50:.0f}, p99 {p99:.0f}, most {most:.0f} ms of {len(times)}",
+                        flush=True,
+                    )
 
 
 if __name__ == "__main__":
