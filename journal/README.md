@@ -894,6 +894,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
 - [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stayed until 7600
 - [7600](7600-one-limiter-and-folders-by-role.md) One rate limiter, and the hot path in folders by role
+- [7601](7601-room-in-the-gate.md) Room in the gate: an allocator, a build that sixteen tests waited for, and the order of tests
+- [7602](7602-fit-to-hand-over.md) Fit to hand over: what holds, and five systems side by side
 - [6000](6000-two-shifts-of-hubs.md) Two shifts of hubs take the rounds in turn, and idle machines need no slow start
 - [6001](6001-where-the-time-goes-among-10000.md) Where the time goes among 10,000 peers, beside its floor
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
