@@ -45,12 +45,15 @@ So it buys processor time, and no latency on idle machines.
 The p99 of about 1,000 ms in that table has nothing to do with the vote. A draft waits 300 ms if over a twelfth of the regular reports are missing, and a dead hub counted as regular for eight more rounds. Ten rounds in a row were thus late.
 Whether a run that loses a tenth of its peers has a p99 of 640 or 1,000 ms depends on whether it loses over a twelfth of its hubs.
 
-A hub whose report was awaited in vain is now not regular until it has reported eight times again, unless the world is sluggish. One draft then waits 300 ms, and holds the next two up.
+**We cured that, and took the cure out again.** In `67d7102b` a hub whose report was awaited in vain is not regular until it has reported eight times again, unless the world is sluggish. One draft then waits 300 ms, and holds the next two up.
 
-| | Late drafts | p99 before | After |
+| | Late drafts | p99 without (ms) | With |
 |---|---|---|---|
-| A tenth, seed 2 | 10, and now 3 | 996 | 1,025 |
+| A tenth lose power, seed 2 | 10 without, and 3 with | 996 | 1,025 |
+| The same, seed 7005 | | 1,169 | 1,093 |
+| The same among 3,000 peers, seed 7002 | | 1,008 | 1,009 |
 | 15%, seed 3 | | 984 | 926 |
 
-In the first row a busy publisher's calls then waited 650 ms for their round, 1.3 s after the fault, and set the p99. Some did before, too. We take it that the publisher had given its hubs up, and did not trace that.
-Three late rounds are still over a hundredth of a run this short, so the gain is in how long the delay lasts.
+Three late rounds are still over a hundredth of so short a run, so the p99 gained little. And we had tried it on no loss of over 15%. When a third were cut off, [the world stopped for twice as long, and thousands of calls hung](7202-a-thousand-real-peers-at-the-end.md#a-third-of-the-machines-fail). `af9e1069` took it out.
+
+Another delay follows 1.3 s after such a loss, with or without that change: some calls wait 500 to 700 ms for their round. We take it that their publishers have given their hubs up, and did not trace that.

@@ -2,7 +2,9 @@
 
 **The problem.** At 5,000 events a second among 3,000 peers, the p99 was 798 ms, and the busiest peer gave 56% of its line. We want 750 and 50%.
 
-All figures are simulated, each from one run of 2 to 5 s on seed 1. Commit `77e7402f` has every trial behind a switch, and the trace. The p99s on this page pair each round's calls with its deliveries at random, which came within 11 ms of the checker's figure.
+**The result** is 707, 702 and 715 ms on three fresh seeds, for 12 s. The line is met on one of them, with 46, 59 and 57%.
+
+All figures are simulated. Those below are each from one run of 2 to 5 s on seed 1. Commit `77e7402f` has every trial behind a switch, and the trace. The p99s on this page pair each round's calls with its deliveries at random, which came within 11 ms of the checker's figure.
 
 ## The bottleneck
 
@@ -30,7 +32,7 @@ The chosen changes apply only where peers may climb, which is among over 512 mem
 
 ## The line
 
-A child costs 13% of a line of 50 Mbit/s at this rate, so a parent gives 41% with three children and 54% with four. It plans for half of what its probes have found, which is 81% of the true rate on average and up to 116%. The few that found over 98% take a fourth child.
+A child costs 13% of a line of 50 Mbit/s at this rate, so a parent gives 41% with three children and 54% with four. It plans for half of what its probes have found, which is 81% of the true rate on average and up to 116%. The few that found over 98% take a fourth child. In the three final runs 0, 9 and 3 of the 3,000 peers were over half of their lines, and each of those had four children.
 
 | Option | Why not |
 |---|---|
