@@ -915,6 +915,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7502](7502-other-wrong-answers.md) A naming that was never sealed, and three wrong answers that stay
 - [7503](7503-a-live-world.md) A live world: what was required, and what was measured
 - [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced
+- [7300](7300-a-lone-voter-in-one-round-trip.md) A lone voter's guests sign a parcel for eight rounds, and wait one round trip
+- [7301](7301-small-worlds-what-was-required.md) Small worlds: what was required, and what was measured
 - [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
 - [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
 - [7402](7402-rules-frames-and-a-modules-first-copy.md) A rule's time, the causes of long frames, a page's worst move, and why a module's first copy is slow
