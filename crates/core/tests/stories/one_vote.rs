@@ -107,11 +107,10 @@ fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
             .map(|it| votes.contains(&it))
     };
     votes_in(10, &[]);
-    votes_in(12, &others[37..]);
+    votes_in(4, &others[37..]);
     votes_in(20, &[]);
     assert_eq!(votes_in(20, &[]), [false, true]);
-    // Hubs remember 128 rounds with events, which only every second round has.
-    votes_in(330, &[]);
+    votes_in(40, &[]);
     assert_eq!(votes_in(20, &[]), [true, false]);
 }
 

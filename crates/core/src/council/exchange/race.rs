@@ -3,15 +3,14 @@
 //! Seats always back their drafts, which costs nothing, so a collector sees in each round whether enough of
 //! them would have been in time for a fast proof. By the last rounds it picks one of three paces:
 //!
-//! | Fast proofs were | It | A seat signs |
+//! | Enough seats were | It | A seat signs |
 //! |---|---|---|
-//! | Often missed | Does as if there were none | A prevote and a precommit |
-//! | Missed now and then | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
-//! | Hardly ever missed | Also keeps the certificate back | A prevote, and a second if its set came later |
+//! | Often missing | Does as if there were no fast proofs | A prevote and a precommit |
+//! | Mostly there | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
+//! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
-//! Only the last can lose time, and only the second is more work than two votes. It must lie between the others, since hubs
-//! differ a little on what was missed: if some kept certificates back while the rest asked for no holders, neither way would
-//! have a quorum. Journals 5001 and 7000 have the runs.
+//! Only the last can lose time, and it ends with the first round that does. Only the second is more work than two
+//! votes, so a crowded world takes the first in its place. Journals 5001 and 6101 have the runs.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -21,18 +20,20 @@ use crate::chain::council::{Notary, Term};
 use crate::chain::sum::{Statement, Sum};
 use crate::net::Net;
 use crate::params::WINDOW;
-use crate::types::{PeerId, Round, Time};
+use crate::types::{PeerId, Time};
 use crate::vote::{Memory, Step};
 use crate::wire::Message;
 
-/// Seats hold their sets while at most so many of the last so many rounds have missed their fast proofs.
-const MISSED_TO_HOLD: (u32, u32) = (2, 8);
-/// Certificates are kept back while both of these hold. The second is for a council that has only just enough seats, and
-/// would lose time again and again.
-const MISSED_TO_KEEP: [(u32, u32); 2] = [(1, 8), (3, 128)];
-/// A crowded world has no time for a long race, so its seats hold their sets only from a few rounds before that.
-const MISSED_TO_HOLD_IF_CROWDED: (u32, u32) = (3, 122);
-/// Backers are punctual if they follow a quorum within a round, or as late as they lately have, plus this share of a round.
+/// Seats hold their sets while at most so many of the last 8 rounds were sealed before enough had backed them.
+const MISSED_OF_EIGHT: u32 = 2;
+/// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
+/// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
+const PROBATION_ROUNDS: [u32; 2] = [16, 128];
+/// A crowded world has more to gain, and waits only until seats hold their sets again after a contested round.
+const CROWDED_PROBATION_ROUNDS: u32 = WINDOW as u32;
+/// Seats are asked to hold their sets at least so many rounds before that.
+const NOTICE_ROUNDS: u32 = 6;
+/// Backers are punctual if they follow a quorum no later than they lately have, plus this share of a round.
 const LAG_MARGIN_ROUNDS: f64 = 0.4;
 /// The longest lag is forgotten by one part in this many in each round.
 const LAG_MEMORY_ROUNDS: u32 = 64;
@@ -45,24 +46,18 @@ const HOLDERS_PERCENT: usize = 80;
 const HOLDERS_GATHER_ROUNDS: [f64; 2] = [0.6, 1.8];
 
 /// How the last rounds went.
-#[derive(Default)]
 pub(super) struct Record {
-    /// A bit for each, which is set if it was sealed before enough seats had backed it, or was kept back in vain.
-    missed: u128,
-    /// Seats hold no set of an earlier round, since one was contested.
-    holds_from: Round,
-    /// The longest that backers have lately taken after a quorum.
+    /// A bit for each, which is set if it was sealed before enough seats had backed it.
+    missed: u8,
+    /// How many more must have punctual backers before certificates are kept back.
+    probation: u32,
+    /// The longest that those have lately taken after a quorum.
     lag: Duration,
 }
 
-impl Record {
-    fn has_missed_at_most(&self, (most, rounds): (u32, u32)) -> bool {
-        (self.missed << (u128::BITS - rounds)).count_ones() <= most
-    }
-
-    /// Whether a round's certificate is to be kept back.
-    fn keeps(&self, round: Round) -> bool {
-        MISSED_TO_KEEP.into_iter().all(|it| self.has_missed_at_most(it)) && round >= self.holds_from
+impl Default for Record {
+    fn default() -> Self {
+        Self { missed: 0, probation: PROBATION_ROUNDS[0], lag: Duration::ZERO }
     }
 }
 
@@ -73,7 +68,6 @@ pub(super) struct Race {
     has_backers: bool,
     /// Until when the certificate is kept back, if it is.
     deadline: Option<Time>,
-    is_overdue: bool,
     is_over: bool,
 }
 
@@ -94,13 +88,13 @@ impl Count {
         &mut self,
         (net, notary): (&Net, &mut Notary),
         (term, statement): (&Term, &Statement),
-        (record, seats_patience): (&mut Record, Duration),
+        record: &mut Record,
     ) -> Option<Sum> {
         let (council, thresholds) = (&term.council, term.council.thresholds());
         if let Some(race) = self.race.as_mut().filter(|it| !it.is_over)
             && race.deadline.take_if(|it| *it <= net.now).is_some()
         {
-            (self.changed, race.is_overdue) = (true, true);
+            (self.changed, record.probation) = (true, PROBATION_ROUNDS[1]);
         }
         if !self.changed
             || (statement.attempt, statement.step) != (0, Step::Prevote)
@@ -116,26 +110,20 @@ impl Count {
             return None;
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
-        // A seat that hears nothing for too long gives the attempt up, and the round would be contested.
-        let longest = waits(LONGEST_PATIENCE_ROUNDS).min(seats_patience / 2);
-        let patience = record.lag.max(net.round) + waits(LAG_MARGIN_ROUNDS);
-        let keeps = record.keeps(statement.round) && !self.certified;
-        let deadline = keeps.then(|| net.now + patience.min(longest));
-        let begun = Race {
-            began: net.now,
-            has_backers: false,
-            deadline,
-            is_overdue: false,
-            is_over: false,
-        };
+        let patience = (record.lag + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
+        let deadline = (record.probation == 0 && !self.certified).then(|| net.now + patience);
+        let begun = Race { began: net.now, has_backers: false, deadline, is_over: false };
         let race = self.race.get_or_insert(begun);
         if backers >= thresholds.fast_quorum() && !std::mem::replace(&mut race.has_backers, true) {
             let lag = net.now.since(race.began);
+            let probation = PROBATION_ROUNDS[0] * u32::from(lag > patience);
+            record.probation = record.probation.max(probation);
             // Only a lag that has beaten the precommits counts, or liars could stretch it a little in each round.
             if race.deadline.is_none() {
                 record.lag = lag.max(record.lag - record.lag / LAG_MEMORY_ROUNDS);
             }
-            race.deadline = race.deadline.map(|it| it.max(race.began + longest));
+            race.deadline =
+                race.deadline.map(|it| it.max(race.began + waits(LONGEST_PATIENCE_ROUNDS)));
         }
         let is_fast = thresholds.is_fast(turnout);
         let sum = is_fast.then(|| self.tally.certificate(Step::Fast, council, notary))??;
@@ -162,11 +150,17 @@ impl Exchange {
         let count = self.counts.get_mut(&Statement { step: Step::Prevote, ..proof });
         let record = &mut self.record;
         if proof.attempt > 0 {
-            record.holds_from = record.holds_from.max(proof.round + WINDOW);
+            (record.missed, record.probation) = (u8::MAX, PROBATION_ROUNDS[1]);
         } else if let Some(race) = count.and_then(|it| it.race.as_mut()) {
-            let is_missed = (!race.has_backers || race.is_overdue) && proof.step != Step::Fast;
-            record.missed = record.missed << 1 | u128::from(is_missed);
+            let is_missed = !race.has_backers && proof.step != Step::Fast;
+            record.missed = record.missed << 1 | u8::from(is_missed);
+            // Nobody waits for a quiet batch, and a world's first one waits for handshakes.
+            let renewed = PROBATION_ROUNDS[usize::from(!proof.is_quiet())].max(record.probation);
+            record.probation = if is_missed { renewed } else { record.probation.saturating_sub(1) };
             race.is_over = true;
+        }
+        if net.budget.is_crowded() {
+            record.probation = record.probation.min(CROWDED_PROBATION_ROUNDS);
         }
         if term.has_fast_proofs() && term.council.has_ingress() {
             let word = Message::Hold(self.asks_to_hold(net));
@@ -178,35 +172,8 @@ impl Exchange {
 
     /// Whether it wants its seats to hold their sets.
     pub fn asks_to_hold(&self, net: &Net) -> bool {
-        self.record.has_missed_at_most(MISSED_TO_HOLD)
-            && (!net.budget.is_crowded()
-                || self.record.has_missed_at_most(MISSED_TO_HOLD_IF_CROWDED))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The share of rounds that are kept back in vain, and of those that are raced, if each misses by this chance.
-    fn lost_and_raced(chance: f64) -> (f64, f64) {
-        let (mut rng, mut record) = (fastrand::Rng::with_seed(7), Record::default());
-        let (mut lost, mut raced, rounds) = (0, 0, 100_000);
-        for _ in 0..rounds {
-            let (keeps, is_missed) = (record.keeps(Round(1)), rng.f64() < chance);
-            assert!(!keeps || record.has_missed_at_most(MISSED_TO_HOLD));
-            lost += u32::from(keeps && is_missed);
-            raced += u32::from(!keeps && record.has_missed_at_most(MISSED_TO_HOLD));
-            record.missed = record.missed << 1 | u128::from(is_missed);
-        }
-        (f64::from(lost) / f64::from(rounds), f64::from(raced) / f64::from(rounds))
-    }
-
-    #[test]
-    fn rare_misses_start_no_race_and_frequent_ones_lose_little_time() {
-        assert!(lost_and_raced(0.005).1 < 0.02);
-        for percent in [1, 2, 3, 5, 10, 20, 50] {
-            assert!(lost_and_raced(f64::from(percent) / 100.0).0 < 0.02, "{percent}%");
-        }
+        let Record { missed, probation, .. } = self.record;
+        missed.count_ones() <= MISSED_OF_EIGHT
+            && (!net.budget.is_crowded() || probation <= NOTICE_ROUNDS)
     }
 }

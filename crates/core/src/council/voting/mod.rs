@@ -79,7 +79,7 @@ impl Voting {
             resigned_until: now,
             busy_round: Round(0),
             put_off: Vec::new(),
-            is_asked_to_hold: true,
+            is_asked_to_hold: false,
             holds_from: Round(0),
             backed: Vec::new(),
         }
@@ -126,7 +126,7 @@ impl Voting {
 
     /// The certificates that it has newly added up as a collector. Each goes to [`on_own`](Self::on_own).
     pub fn collect(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Arc<Sum>> {
-        self.exchange.collect(&mut cx.net, ledger, &mut cx.notary, cx.timing.patience)
+        self.exchange.collect(&mut cx.net, ledger, &mut cx.notary)
     }
 
     pub fn on_own(&mut self, cx: &Context, ledger: &Ledger, certificate: &Sum) {
