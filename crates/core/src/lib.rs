@@ -69,8 +69,7 @@
 //!     report a lost [`Gap`]. With no root, wait and say so. A newcomer first has its witnesses confirm
 //!     what small councils have sealed.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets, unless
-//!     the nonce's round also put it back on the roster. Vote before the fence
-//!     only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
+//!     the nonce's round also put it back on the roster. Vote before it only in a stall, saying how good the memory is (`council/fence.rs`).
 //!
 //! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
 //! They deliver the *same* events because two quorums share an honest seat: rules 5, 6, 8, 14 and 16.
