@@ -43,7 +43,7 @@ No language adds a wait that shows. A page had a median of 192 ms where its two 
 - **Simulated friends** wait four of their longest paths, three syncs and two checks, so a seed that draws round trips of over 50 ms misses. The simulator's syncs take 3 ms at the median and several times that at p99.
 - **30 on a LAN** have a median of 28: 2 ms for the end, 8 for the parcels and the first sync, 9 for the two votes with their two hops and two checks each, and 7 for two more syncs and applying the round. With the wait for an end's share of 12.5 ms, the roofline of a p99 is about 40.
   Only one vote in place of two would reach 35. The attempts below had 43 to 50, where the two seeds had 45 and 44.
-- **100 friends** have hubs, and so whole periods. A call waits up to 100 ms for its round's end, and the rest for the draft and the vote. [7100](7100-the-waits-of-a-healthy-round.md) and [7101](7101-rounds-of-half-a-period.md) have the attempts.
+- **100 friends** have hubs, and so whole periods. A call waits up to 100 ms for its round's end, and the rest for the draft and the vote. [7100](7100-the-waits-of-a-healthy-round.md) and [7101](7101-rounds-of-half-a-period.md) have the attempts. Two changes to worlds with hubs came after this row was measured, and it was not run again.
 
 | Tried, on two seeds | 30 on a LAN | 8 friends, from 148 and 151 |
 |---|---|---|
