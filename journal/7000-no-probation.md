@@ -1,5 +1,7 @@
 # 7000. Hubs race the two votes only after repeated misses
 
+**This was [taken back](7701-two-changes-that-failed-fault-tests.md).** The probation is in place again.
+
 **The problem.** A hub kept certificates back only after a probation of 16 punctual rounds, and of 128 after any miss. Among 10,000 peers the probation outlasted each run, so every seat signed a precommit in every round, and the busiest hub took 33% of a core ([6001](6001-where-the-time-goes-among-10000.md)).
 Commit `20a8e710` had no probation and no race, and gave 175 real peers a p99 of about 660 ms ([6101](6101-what-one-vote-costs.md#a-trial-with-no-race-which-is-not-merged)). It had never been run under a fault.
 

@@ -2,6 +2,8 @@
 
 The aim was a p99 of 500 ms among 10,000 peers, by lighter hubs and one vote. All runs use the defaults on the reference network, and seeds that nothing was tuned to. Semicolons separate seeds, and no simulated run had a violation, a miss or a hung call.
 
+**Except for `51aced28`'s, these runs had [no probation](7000-no-probation.md), which was [taken back](7701-two-changes-that-failed-fault-tests.md) afterwards.** With the probation, the last runs of 10,000 peers had a p99 of 642 to 650 ms and a busiest hub of 32 to 33%, so that row is missed again.
+
 | | Required | Measured | `01a52e50` | Verdict | Analysis |
 |---|---|---|---|---|---|
 | p99 of 10,000 simulated peers, 20 s | 650 ms | **658** (`db75a0fb`, seed 6001) | 778, on the same seed | **Missed.** `43e6e6bf` gave 648; 650; 642 | Below, [6001](6001-where-the-time-goes-among-10000.md) |

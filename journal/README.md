@@ -904,7 +904,7 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
-- [7000](7000-no-probation.md) Hubs race the two votes only after repeated misses, and a shorter wait for dead hubs that did harm
+- [7000](7000-no-probation.md) Hubs race the two votes only after repeated misses, which was taken back, and a shorter wait for dead hubs that did harm
 - [7001](7001-orphans-of-a-deep-tree.md) The orphans of a deep tree, at 5,000 events a second
 - [7002](7002-half-a-second.md) Half a second: what was required, and what was measured
 - [7100](7100-the-waits-of-a-healthy-round.md) The waits of a healthy round: busy publishers sign sooner on short paths, and one continent still misses 380 ms
@@ -927,3 +927,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7200](7200-calls-behind-the-cores-lock.md) Calls that waited behind a request for the status, at a starved peer
 - [7201](7201-starved-peers-and-their-leads.md) A starved publisher signs first, and the world skips rounds for a starved sixth
 - [7202](7202-a-thousand-real-peers-at-the-end.md) A thousand real peers with no miss, and a regression that the loss of a third found
+- [7701](7701-two-changes-that-failed-fault-tests.md) Signing first waits for twelve rounds, and hubs have their probation again
