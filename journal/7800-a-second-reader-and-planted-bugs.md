@@ -23,11 +23,11 @@ And only eight peers are read to their ends at once. Among 80, the ordeal's one 
 
 ## One build for all planted bugs
 
-The two scripts built the core once for each of 88 bugs, and on a busy machine one build took ten minutes. [`scripts/plant`](../scripts/plant) now gives each bug's function a second body, which a variable of the environment switches on. So each script builds once.
+The two scripts built the core once for each of 90 bugs, and on a busy machine one build took ten minutes. [`scripts/plant`](../scripts/plant) now gives each bug's function a second body, which a variable of the environment switches on. So each script builds once.
 
 All runs are simulated, on the core of `8e68e9ba`. Two bugs no longer applied, and one no longer compiled.
 
-**`plant-vote-bugs` caught all 60.** `plant-bugs` caught all of its 28 in the end, but seven had to be aimed again:
+**`plant-vote-bugs` caught all 60.** `plant-bugs` caught all of its 30 in the end, but seven had to be aimed again:
 
 | Bug | What happened | Now |
 |---|---|---|
@@ -40,3 +40,14 @@ All runs are simulated, on the core of `8e68e9ba`. Two bugs no longer applied, a
 
 **The fuzzer's random seeds reach the lock less often than they did.** `no-lock` took 81 seeds where it had taken 2, `late-lock` 343 for 135, and `stale-unlock` about 1,200 for 69. These are single draws, and the cause was not traced.
 `counted-twice` took 197 for 3,108, and `later-branch` 520. Those two and `stale-unlock` were searched with the script's program by hand.
+
+**New bugs.** A fast proof that needs no holder is caught by the 30th seed of `--large-councils`. **A seat that its held set does not bind was missed** in about 20 such seeds, and is planted only for the exhaustive search, which catches it.
+At `342e81a9` the search also catches a prevote that any seat sends before it is synced, and a return that is granted to any nonce. Ten other bugs of the seat and the fence were caught there again. The rest still apply to that core, and were not run on it.
+
+## Three later changes
+
+| Change | Verdict |
+|---|---|
+| `a_starved_publisher_stamps…` runs for 20 s, and not 8 | **Weaker for the first seconds,** which a 90th percentile now passes over. Its limit is the same, and its author measured 204 ms with the feature and 272 without |
+| The test of loading modules, for ABI 2 | As strict. It still refuses an unknown ABI, and now also says how a later one fails |
+| The expected failure of false sources tries five crowds, and not two | As strict. A cure must now pass them all |
