@@ -23,6 +23,7 @@ It needed the two turns because it read the time, and then checked a turn's sign
 
 **Signing first.** A peer that is short of time in a world that is not publishes in a step of its own, before the tick. That is too short to be interrupted often. Its lead has its slack in place of its turns (a third or half of it in the runs here, and all of it after [a trial among 1,000](7202-a-thousand-real-peers-at-the-end.md)), and nothing for its noisy clock. It signs at once if its next turn could be too late.
 
+[Since these runs](7701-two-changes-that-failed-fault-tests.md), it does so only after 12 rounds of want, because calls hung in `famine`.
 The driver asks for that step with `publish_first`. At first `handle_timeout` took it unasked, and three tests in `starvation.rs` failed, whose model of a driver calls that once in a turn and so got half of its ticks.
 
 **Sparing a starved sixth.** A peer that finds over a sixth of its neighbours both slow and in need of all the relief there is asks the world to skip three rounds of four. Peers still skip what their median neighbour asks for, so most must find that. A tenth of liars cannot do it, and a sixth can already deny the world its fast proofs.

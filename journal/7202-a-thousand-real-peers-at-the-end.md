@@ -42,7 +42,7 @@ The last release probably spares them by using every second round, which its med
 
 **The roofline** is about 700 ms, which is the p99 of the calmest half seconds. A machine of 21 peers needs over 4 of its 8 cores, so one that loses 4 cannot keep up with every round. To pass there, either a peer must be a fifth cheaper, or the whole world must slow down for 4% of its peers, which liars could then demand too.
 
-These runs predate a last change, which has a starved peer sign first only once its want of time has lasted (journal 7701).
+All runs here predate [two last changes](7701-two-changes-that-failed-fault-tests.md), which brought the probation back and have a starved peer sign first only after 12 rounds.
 
 ## A third of the machines fail
 

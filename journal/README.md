@@ -927,4 +927,5 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7200](7200-calls-behind-the-cores-lock.md) Calls that waited behind a request for the status, at a starved peer
 - [7201](7201-starved-peers-and-their-leads.md) A starved publisher signs first, and the world skips rounds for a starved sixth
 - [7202](7202-a-thousand-real-peers-at-the-end.md) A thousand real peers with no miss, and a regression that the loss of a third found
+- [7203](7203-no-cliff.md) No cliff: what was required, and what was measured
 - [7701](7701-two-changes-that-failed-fault-tests.md) Signing first waits for twelve rounds, and hubs have their probation again
