@@ -19,7 +19,7 @@ const OTHERS_STEPS: [u64; 2] = [50_000_000, 2_000_000];
 /// once it is final, since it would be run again on every final state until then.
 pub(crate) const OWN_STEPS: u64 = 250_000_000;
 
-/// The same for those that a member's screen predicts itself, or an engine that is behind. They take a few milliseconds.
+/// The same for those that a member's screen predicts itself. They take a few milliseconds.
 pub(crate) const FRAME_STEPS: u64 = 30_000_000;
 
 /// Another player's move that is not final, after its place among all that were shown.

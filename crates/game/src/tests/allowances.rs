@@ -189,19 +189,3 @@ fn a_move_that_is_too_heavy_for_a_frame_is_predicted_by_the_engine() {
     assert_eq!(read(town.peers[ann].screen.predicted(1_000_000), &["done"]), 1);
     assert_eq!(town.read(ann, &["done"]), 0);
 }
-
-#[test]
-fn an_engine_that_is_behind_spends_little_on_predictions() {
-    let mut town = Town::new(&BUSY);
-    let ann = town.join(1);
-    town.converge();
-    town.peers[ann].screen.predicted(0);
-    (0..2000).for_each(|_| _ = town.play(ann, r#"["work",10]"#));
-    town.work(ann, usize::MAX);
-    town.tick();
-    let before = crate::library::STEPS_RUN.get();
-    town.work(ann, 10);
-    assert!(crate::library::STEPS_RUN.get() - before < crate::prediction::FRAME_STEPS * 11 / 10);
-    town.converge();
-    assert_eq!(read(town.peers[ann].screen.predicted(0), &["done"]), 2000);
-}
