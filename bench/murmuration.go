@@ -24,7 +24,10 @@ func (m *murmuration) start(nodes *nodes, members int, ledger *ledger) error {
 	m.tokens = make([]string, members)
 	m.client.Transport = &http.Transport{MaxIdleConnsPerHost: 4096}
 	world := nodes.path("world", 0)
-	if text, err := exec.Command(m.program, "world", "new", "--friends", "--out", world).CombinedOutput(); err != nil {
+	create := exec.Command(m.program, "world", "new", "--out", world)
+	// The first version knows no flag --friends.
+	create.Env = append(os.Environ(), "MURMURATION_FRIENDS=1")
+	if text, err := create.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, text)
 	}
 	entry := []string{"--found"}

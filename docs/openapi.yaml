@@ -1018,7 +1018,7 @@ paths:
                 properties:
                   named: { $ref: "#/components/schemas/PeerIds", description: "If there are none, any member may vote." }
                   revision: { type: integer, description: How many times the owner has changed them. }
-                  handing_over: { type: boolean, description: "Others vote on, since no more than half of the named can yet." }
+                  handing_over: { type: boolean, description: "Others vote on, since too few of the named can yet." }
                   history: { $ref: "#/components/schemas/History" }
                   period: { type: integer, description: "The world's time in units of `round_ms`, by which a signed change expires." }
         "401": { $ref: "#/components/responses/Unauthorized" }

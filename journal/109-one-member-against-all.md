@@ -126,7 +126,7 @@ if a way was never used. The target is one world, no violation, no eviction, and
 The world file's `publisher_bytes_per_s` is part of the rule that applies a sealed round, so every peer voids the same excess. But a gang can
 flood a world from well within that limit. So there are two more defences, and neither can change what is delivered once it is sealed.
 
-- **A throttle** ([`flood.rs`](../crates/core/src/spread/flood.rs)). A peer that sees its world flooded holds every publisher to 1,000 bytes a round and a multiple of its usual rate,
+- **A throttle** ([`flood.rs`](../crates/core/src/gossip/spread/flood.rs)). A peer that sees its world flooded holds every publisher to 1,000 bytes a round and a multiple of its usual rate,
   and never to less than an even share of the world's capacity. Honest publishers keep to that, and refuse what does not fit. A link that defies it gets only the even share,
   and the throttle lasts until 4 s after the last defiance.
 - **Fair shares** ([`shares.rs`](../crates/chain/src/shares.rs)). The ledger gives each publisher its max-min share of the world's `capacity_bytes_per_s`, computed from the sealed parcels alone.

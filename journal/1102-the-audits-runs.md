@@ -599,3 +599,25 @@ Four trials were run again with that seed at `5dd69236`. `copies`, `owner` and `
 **`overruled` is broken,** and was kept at `427adc4f`. The host that made the recovery and was then killed answers retries and look-ups as unknown, [for ten minutes](../docs/events.md#retrying-safely). No answer is wrong.
 
 `blackouts` is a mild test of torn writes, since few logs have an unsynced record to tear.
+
+## The ordeal's runs from `51aced28` to `bf747f07`
+
+`python3 audit/ordeal --seed 681205` ran 102 of its 115 trials at `51aced28`, all but those that need many or quiet cores. **84 were kept.** They made 349,412 events under 2,236 faults.
+It was a development build, with three trials for each core of a busy machine, so the run says little about lateness.
+
+| [Promise](../audit/ordeal/PROMISES.md) | Trial | What happened | Journal |
+|---|---|---|---|
+| P16 | `lost_writes` | Ten calls took over 40 rounds, just after two of three peers had restarted | Not traced |
+| P17 | `lost_recovery` | After a recovery and a power cut, 686 tries ended as unknown at once | Probably [2520](2520-a-refusal-after-a-repair.md) |
+| P20 | `moved_bare` | After a start with `--trust-folder`, readers with no checksum got `checksum_needed` | [802](802-a-snapshot-with-no-checksum.md) |
+| P29 | `power_cuts` | Four rebooted seats of five waited for the fifth | [361](361-two-old-disks-outvote-a-seat-that-remembers.md) |
+| P30 | `last_contact` | A member held as `lasting_contacts_silent` after a reboot | [861](861-members-that-asked-no-witness.md) |
+| P33 | `cut_leaver` | Leavers whose line died exited with 1 | [337](337-leaving-without-a-word.md) |
+
+Ten more were late or void while the run had only two cores, and two met false alarms of the checks, which are mended. [The journal](6801-the-new-features-under-faults.md) lists them.
+
+At `5ffd70cc`, which has the terse log, eight trials of failing disks and power cuts were kept with seed 681230. So were `one_vote`, `hub_disks`, `haste`, `hasty_dozen` and three trials of leaps with seed 681233, and `drawn_hubs` with 681245. `leaping_members` broke P17 once there: a peer that had just been paused answered a retry as unknown while it refused the first call. The move had one turn.
+At `bf747f07`, `hub_faults` was kept with seed 680801. `throng` and `wide_overload` have never been run to their ends, and `mute_hubs` only on daemons with planted bugs. `starved`, `skyreach`, `far_skyreach` and `stragglers` were left out.
+
+Two promises were broken in earlier runs, and not in these. At `3ad5a69`, a seat on 1 Mbit/s gave 51% of its line in `far_skyreach`, where P39 allows half.
+At `41acd9d8`, a daemon lost power as it caught up, and then told an exporter that was 131 positions behind its oldest snapshot of a gap. The API's reference admits that, and P67 does not.

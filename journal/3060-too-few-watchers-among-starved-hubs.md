@@ -33,4 +33,4 @@ The last looks worth having. It was not taken, since it leaves the cause, and ch
 
 **Cost.** Starved hubs report each gossiped parcel twice as often.
 
-**Tests.** The long search, unchanged, and `starved_hubs_give_every_early_parcel_enough_watchers_for_tardy_reports_to_count`, in [`draft.rs`](../crates/core/src/order/draft.rs).
+**Tests.** The long search, unchanged, and `starved_hubs_give_every_early_parcel_enough_watchers_for_tardy_reports_to_count`, in [`draft.rs`](../crates/core/src/council/draft.rs).

@@ -25,7 +25,7 @@ But a move of about 8 million steps waited 8.3 s for its credit, since that one 
 
 - A cheater with hundreds of aged keys can keep both pools low, and so hold back moves and timers of over 140,000 steps. No rule can tell its keys from players'.
 - A member's `joined` and `left` cannot be put off without breaking their order with its moves. A forged activation or certificate costs a signature check.
-- A client sees one topic, so each topic has its own pools. An equal share among 1,024 would be six moves a second, so the shares stop at a 16th, and the bound grows with the topics past 16.
+- A client sees one topic, so each topic has its own pools. An equal share among 1,024 would be six moves a second, so the shares stop at a 16th, and the bound grows with the topics past 16. [7400](7400-topics-share-the-world.md) replaced that.
 
 **Tests.** `crates/game/src/tests/allowances.rs`, with `known_issue_cheaters_with_many_keys_hold_back_a_heavy_move`.
 

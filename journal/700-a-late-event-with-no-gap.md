@@ -4,7 +4,7 @@
 
 | The parcel | Cause | Fix |
 |---|---|---|
-| Came over 48 rounds late, or was of a round from before the last start | Only the rounds in memory could tell a late parcel from a copy of a sealed one | The peer reads that round from its log, one round in each round ([`late.rs`](../crates/core/src/spread/late.rs)) |
+| Came over 48 rounds late, or was of a round from before the last start | Only the rounds in memory could tell a late parcel from a copy of a sealed one | The peer reads that round from its log, one round in each round ([`late.rs`](../crates/core/src/gossip/spread/late.rs)) |
 | Was of a publisher that had since been evicted, or came after 256 others | Nobody's key to check it by, and a bound | It takes the same path, and is checked by its sender's key |
 | Came from its publisher after a hub's cutoff, or so late that it would divide the vote | It was turned away before it was in the pool | The round notes its name and its number of events, and reports them if it is sealed without them |
 

@@ -9,7 +9,7 @@
 | A cheater sees a bid, and gets in ahead | Payloads that are encrypted until their round is sealed. A game can do that itself, by commit and reveal | `known_issue_a_cheater_that_has_seen_a_bid…` in [`stories/signatures.rs`](../crates/core/tests/stories/signatures.rs) |
 | A flood on 848 seats stops a world of 10,000 | Seats that are secret until they vote, and new ones for each step, as in Algorand. The same would keep anyone from choosing f + 1 seats to break into | `known_issue_a_flood_on_chosen_seats…` in [`forecast/council.rs`](../crates/forecast/src/council.rs), which computes the number |
 | Two cheaters have a world throttled, with one parcel a round each | To go by the bytes that have come, and not by what a parcel's index claims. But in a true flood most never come | `known_issue_two_cheaters…` in [`stories/gangs.rs`](../crates/core/tests/stories/gangs.rs) |
-| Liars grind the lot for suggesters | A beacon | `known_issue_whoever_publishes_last_in_a_term…` in [`suggestion.rs`](../crates/core/src/order/suggestion.rs) |
+| Liars grind the lot for suggesters | A beacon | `known_issue_whoever_publishes_last_in_a_term…` in [`suggestion.rs`](../crates/core/src/council/suggestion.rs) |
 | A server that drips true rounds keeps a peer from skipping | A limit on how slow a server may be. An honest one on a bad line looks the same, so that would lose events that are retained | `known_issue_a_server_that_drips…` in [`stories/sources.rs`](../crates/core/tests/stories/sources.rs) |
 
 **Two cures for the throttle were tried, and dropped.** Both ended it in the test. Each was simulated with `sim scenarios/cheaters.toml --cheat flood_events --peers 400 --seconds 8 --seed 1`.

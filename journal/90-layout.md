@@ -22,7 +22,7 @@ tiebreak for an index, and `quantile` lived with the links.
 | scout | proximity | `Header::tick` | `Header::fraction` |
 | siege, swamped | throttle, flooded | stir | mark dirty |
 | conduct | flood guard | whereabouts | address hints |
-| two-faced, rivals | equivocators, equivocations | plan, seal | `params.rs`, `order/round.rs` |
+| two-faced, rivals | equivocators, equivocations | plan, seal | `params.rs`, `council/round.rs` |
 | shelf | snapshot store | door | certificate check |
 
 Earlier entries of this journal keep the old words.

@@ -67,7 +67,7 @@ clang built every target at the first try, `blst` included. Running is what foun
 - **A seed told another story on 32 bits,** because `fastrand` draws indexes by the word. One story failed there: it
   wants more than 15 members to have sat, and that run seated 15. `types/rng.rs` draws 64 bits everywhere,
   and leaves 64-bit runs as they were.
-- **A round 2³² ahead was taken for an open one** on 32 bits, by a cast in `order/window.rs`. Found by reading every cast.
+- **A round 2³² ahead was taken for an open one** on 32 bits, by a cast in `council/window.rs`. Found by reading every cast.
 - **Under Wine every restart looked like a copied folder.** The stamp knew a file on Windows by its time of birth, which
   Wine moves with each write. It now uses the file's index, as it uses the inode elsewhere.
 - **Wine 8** lacks `ProcessPrng`, and refuses to read `IPV6_V6ONLY` from an IPv4 socket, which quinn-udp does. With a

@@ -892,7 +892,10 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6302](6302-terse-records.md) Terse records: a small world's rounds in half the bytes of log
 - [6100](6100-a-log-knows-what-it-backed.md) A log is always right about the set that it backs, which restores a bound and lowers the fast quorum
 - [6101](6101-what-one-vote-costs.md) What one vote costs: the race was not what slowed a full machine
-- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stay
+- [6602](6602-no-import-cycles.md) No import cycles, and why three rate limiters stayed until 7600
+- [7600](7600-one-limiter-and-folders-by-role.md) One rate limiter, and the hot path in folders by role
+- [7601](7601-room-in-the-gate.md) Room in the gate: an allocator, a build that sixteen tests waited for, and the order of tests
+- [7602](7602-fit-to-hand-over.md) Fit to hand over: what holds, and five systems side by side
 - [6000](6000-two-shifts-of-hubs.md) Two shifts of hubs take the rounds in turn, and idle machines need no slow start
 - [6001](6001-where-the-time-goes-among-10000.md) Where the time goes among 10,000 peers, beside its floor
 - [6840](6840-a-second-reader-of-draws.md) A second reader of draws, and a game from the manual: clients' keys, lots in groups of three, and a lock that outlived its session
@@ -901,4 +904,29 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [6901](6901-a-trace-of-pressure.md) A trace of pressure on the processor took a light publisher's whole share in a flood
 - [6860](6860-three-stuck-seeds-and-a-second-reader.md) Three stuck seeds, and a second reader of small worlds: old causes, and collectors that lie
 - [6002](6002-a-longer-lead-for-a-lagging-clock.md) A longer lead for a clock that keeps lagging, which is not merged
+- [7000](7000-no-probation.md) Hubs race the two votes only after repeated misses, which was taken back, and a shorter wait for dead hubs that did harm
+- [7001](7001-orphans-of-a-deep-tree.md) The orphans of a deep tree, at 5,000 events a second
+- [7002](7002-half-a-second.md) Half a second: what was required, and what was measured
+- [7100](7100-the-waits-of-a-healthy-round.md) The waits of a healthy round: busy publishers sign sooner on short paths, and one continent still misses 380 ms
+- [7101](7101-rounds-of-half-a-period.md) Rounds of half a period in worlds with hubs, which are not merged
 - [6801](6801-the-new-features-under-faults.md) The new features under faults: a member that never leapt, and a planted bug in one vote that was not caught
+- [7500](7500-a-gap-that-is-not-final.md) A gap in skipped history is never final: searching again, and layers of fetched history
+- [7501](7501-a-return-needs-no-window.md) A former member publishes as soon as its return is sealed, and what the fence protects
+- [7502](7502-other-wrong-answers.md) A naming that was never sealed, and three wrong answers that stay
+- [7503](7503-a-live-world.md) A live world: what was required, and what was measured
+- [7801](7801-what-had-never-been-tried.md) Five things that had never been tried: one liar splits a world while a voter is replaced
+- [7300](7300-a-lone-voter-in-one-round-trip.md) A lone voter's guests sign a parcel for eight rounds, and wait one round trip
+- [7301](7301-small-worlds-what-was-required.md) Small worlds: what was required, and what was measured
+- [7400](7400-topics-share-the-world.md) Topics share every rate and burst of rules and draws, and each event brings its own steps
+- [7401](7401-the-first-lottery.md) The first lottery of dealers can still be fixed, and why no cure was built
+- [7402](7402-rules-frames-and-a-modules-first-copy.md) A rule's time, the causes of long frames, a page's worst move, and why a module's first copy is slow
+- [7403](7403-rules-what-was-required.md) Rules in a module: what was required, and what was measured
+- [7700](7700-a-handover-keeps-its-tolerance.md) Old voters sit on until the new ones bear as many liars
+- [7800](7800-a-second-reader-and-planted-bugs.md) A second reader of changed tests, and the planted bugs on the new hot path
+- [7820](7820-a-second-reader-of-tenders-and-returns.md) A second reader of tenders, returns and gaps: a join that looked like a return
+- [7200](7200-calls-behind-the-cores-lock.md) Calls that waited behind a request for the status, at a starved peer
+- [7201](7201-starved-peers-and-their-leads.md) A starved publisher signs first, and the world skips rounds for a starved sixth
+- [7202](7202-a-thousand-real-peers-at-the-end.md) A thousand real peers with no miss, and a regression that the loss of a third found
+- [7203](7203-no-cliff.md) No cliff: what was required, and what was measured
+- [7701](7701-two-changes-that-failed-fault-tests.md) Signing first waits for twelve rounds, and hubs have their probation again
+- [7802](7802-the-last-outside-check.md) The last outside check: nothing lost, and newcomers that liars stop

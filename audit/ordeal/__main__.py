@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import resource
@@ -67,6 +68,7 @@ def arguments():
     add("--repeat", type=int, default=1, help="run each trial with so many seeds in a row")
     add("--out", type=Path, help="where the records and the peers' logs go (default: a new temporary folder)")
     add("--scratch", type=Path, help="where the peers' folders go (default: the temporary folder)")
+    add("--per-core", type=int, default=1, help="let so many trials share each core, which may make them late")
     add("--judge", type=Path, metavar="OUT", help="run nothing, and judge the records of an earlier run")
     add("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -106,12 +108,15 @@ def run_all(args, out):
     seeds = range(args.seed, args.seed + args.repeat)
     waiting = [(name, seed) for seed in seeds for name in args.trials or TRIALS]
     waiting.sort(key=lambda it: -TRIALS[it[0]][1] * TRIALS[it[0]][2])
-    free, running = sorted(os.sched_getaffinity(0)), []
-    whole = len(free)
+    load, running = Counter(dict.fromkeys(sorted(os.sched_getaffinity(0)), 0)), []
     try:
         while waiting or running:
-            while waiting and (need := min(TRIALS[waiting[0][0]][1], whole)) <= len(free):
-                (name, seed), cores, free = waiting.pop(0), free[:need], free[need:]
+            while waiting:
+                cores = sorted(load, key=load.get)[: TRIALS[waiting[0][0]][1]]
+                if load[cores[-1]] >= args.per_core:
+                    break
+                load.update(cores)
+                name, seed = waiting.pop(0)
                 folder, scratch = out / f"{name}-{seed}", tempfile.mkdtemp("", "ordeal-", args.scratch)
                 folder.mkdir(parents=True)
                 words = [sys.executable, Path(__file__).parent, name, "--inside", "--seed", seed]
@@ -125,13 +130,9 @@ def run_all(args, out):
             time.sleep(0.2)
             for done in [it for it in running if it[0].poll() is not None]:
                 running.remove(done)
-                free += done[1]
+                load.subtract(done[1])
                 shutil.rmtree(done[3], ignore_errors=True)
-                # Judging takes the trial's own cores, so that it disturbs no other.
-                mine = os.sched_getaffinity(0)
-                os.sched_setaffinity(0, done[1])
                 yield done[2]
-                os.sched_setaffinity(0, mine)
     finally:
         for process, _, _, scratch in running:
             process.kill()
@@ -174,7 +175,11 @@ def judge(folder):
 def main():
     args = arguments()
     if args.inside:
-        return asyncio.run(run_inside(args))
+        asyncio.run(run_inside(args))
+        gc.disable()  # A record has up to millions of rows, and no cycles.
+        # Judging takes the trial's own cores, so that it neither disturbs nor delays another.
+        (args.out / "verdict.json").write_text(json.dumps(judge(args.out)))
+        return 0
     out = args.judge or args.out or Path(tempfile.mkdtemp("", "ordeal-records-"))
     print(f"Records are in {out}", flush=True)
     earlier = (it.parent for it in sorted(out.glob("*/record.jsonl")))
@@ -182,8 +187,9 @@ def main():
     folders = filter(is_chosen, earlier) if args.judge else run_all(args, out.resolve())
     where, totals, voids, judged = defaultdict(list), Counter(), [], []
     for folder in folders:
-        broken, counts, void = judge(folder)
-        totals += counts
+        is_judged = not args.judge and (folder / "verdict.json").exists()
+        broken, counts, void = json.loads((folder / "verdict.json").read_text()) if is_judged else judge(folder)
+        totals.update(counts)
         judged.append(folder)
         verdict = "VOID" if void else "BROKEN " + " ".join(broken) if broken else "kept"
         print(f"{folder.name:20} {counts['events']:6} events {counts['faults']:3} faults  {verdict}")

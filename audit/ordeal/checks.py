@@ -148,8 +148,11 @@ def only_if_broadcast(f):
         f.ids[call["peer"], call["run"]] == it["broadcaster"] and call["t0"] < it["t"] for call in f["showdown"]
     )
     moves = {(it["id"], it["tag"]) for it in f["move_tried"]}
+    # So it does a draw's, once it has started and a chest has been opened. P71 judges the numbers.
+    first_chest = min((it["t0"] for prize in f["prize"] for it in f.calls.get(prize["tag"], [])), default=inf)
+    dealt_from = {it["id"]: max(it["t"], first_chest) for it in reversed(f["start"])}
     for event in (it for it in f["item"] if it["type"] == "event" and not is_own(it)):
-        if event["tag"].startswith("draw ") and f["prize"] and event["broadcaster"] in f.ids.values():
+        if event["tag"].startswith("draw ") and event["t"] > dealt_from.get(event["broadcaster"], inf):
             continue
         if "move" in event:
             if (event["broadcaster"], event["move"]) not in moves:
@@ -180,6 +183,14 @@ def within_40_rounds(f):
                         f"{at(status)} was {status['state']}/{status['cause']} at position {status['position']},"
                         f" {status['t0'] - owed['t']:.1f} s after {owed['peer']} accepted {owed['position']}"
                     )
+    # A stream could lag behind the status, so steady trials also time a reader that is always there.
+    for reading in (it for it in f["reading"] if it["reader"] == "witness" and f["steady"]):
+        peer, read = reading["peer"], {it.get("position"): it["t"] for it in f.items.get(reading["reading"], [])}
+        for receipt in (it for it in receipts if read.get(it["position"], 0) > it["t"] + f.rounds(40)):
+            wait = {"peer": peer, "t0": receipt["t"], "t": read[receipt["position"]]}
+            if f.is_sound(peer, wait["t0"], wait["t"]) and f.duration(wait) > f.rounds(40):
+                yield f"{at(wait)} took {f.duration(wait):.1f} s to give its reader position {receipt['position']}"
+                break
 
 
 @promise(5, "never backwards")
@@ -317,16 +328,21 @@ def retries_settle(f):
                 yield f"{peer} said `keys_unknown`, though it had its log or others retained the rounds"
     for lookup in (it for it in f["lookup"] if it.get("fate") == "unknown"):
         has_forgotten = f.world["retention_mib"] and f.disk_faults(lookup["peer"], 0, lookup["t"])
-        may_have_expired = (f.status_before(lookup) or {}).get("time_ms", 0) > KEY_LIFE_MS
+        # Only a key that came after the position which the look-up names can stand in its way.
+        oldest_ms = (f.at(f.latest, lookup["after"] + 1) or {}).get("time_ms", 0)
+        may_have_expired = (f.status_before(lookup) or {}).get("time_ms", 0) - oldest_ms > KEY_LIFE_MS - 1000 * SLACK_S
         if not has_forgotten and not may_have_expired and not any(it["t0"] < lookup["t"] for it in f.recoveries.values()):
             yield f"{at(lookup)} said `unknown` of {lookup['tag']}, though it had its log or others retained the rounds"
+    yield from direct(f, "P13")
 
 
 @promise(14, "look-ups are true")
 def lookups_are_true(f):
+    furthest = max(f.last_position(0), *(it["position"] for it in f["status"])) if f["last"] else inf
     for lookup in f["lookup"]:
         if lookup.get("fate") == "delivered":
-            if f.at(f.latest, lookup["position"]) and not (is_kept(f, lookup) or is_given_up(f, lookup)):
+            is_beyond = not f.recoveries and lookup["position"] > furthest
+            if is_beyond or f.at(f.latest, lookup["position"]) and not (is_kept(f, lookup) or is_given_up(f, lookup)):
                 yield f"{at(lookup)} said that {lookup['tag']} is at {lookup['position']}, and it is not"
         elif lookup.get("fate") == "never":
             is_there = lambda event: all(f.is_in(it, event) for it in f.histories_of(lookup))

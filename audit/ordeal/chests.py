@@ -103,6 +103,11 @@ def a_draw_is_used_twice(f: Facts, rows: list[Row]) -> None:
     rows.append(f["prize"][0] | {"tag": "another"})
 
 
+def a_draw_comes_unasked(f: Facts, rows: list[Row]) -> None:
+    rows.append(next(it for it in f["item"] if it.get("tag", "").startswith("draw ")) | {"t": 0.5})
+
+
+plant("P3")(a_draw_comes_unasked)
 trial(cores=2, seconds=200)(chests)
 promise(71, "a draw has one result, and comes whatever becomes of its dealers")(one_prize)
 for spoil in (a_prize_differs, a_draw_is_used_twice):

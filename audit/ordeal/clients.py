@@ -113,7 +113,7 @@ class Clients:
         began, run = self.now(), peer.run
         reply = await peer.api.request("GET", f"/v1/keys/{message.tag}?after={message.after}")
         if reply.status != UNSENT:
-            row = dict(t0=began, peer=peer.name, run=run, tag=message.tag, status=reply.status)
+            row = dict(t0=began, peer=peer.name, run=run, tag=message.tag, after=message.after, status=reply.status)
             self.write("lookup", **row, **reply.json)
         return reply.json.get("fate")
 
@@ -453,17 +453,21 @@ class Clients:
             task.cancel()
         await asyncio.gather(*(self.probe(peer, self.now() + 10) for peer in well))
         await sleep(4.5)
-        await asyncio.gather(*map(self.read_to_end, well))
+        # Each reading has a time limit, which must not go on this program's work for all the others.
+        turns = asyncio.Semaphore(8)
+        await asyncio.gather(*(self.read_to_end(peer, turns) for peer in well))
 
-    async def read_to_end(self, peer):
+    async def read_to_end(self, peer, turns):
         if not (end := (await self.status(peer)).get("position")):
             return
         self.write("last", peer=peer.name, position=end)
-        for message in [self.message(peer), *peer.receipts[:: len(peer.receipts) // 100 + 1]]:
-            await self.look_up(peer, message)
-        await self.read_through(peer, "second", end)
-        # This one allows no gaps. If it meets one, it tries to resume after that.
-        last = await self.read_through(peer, "strict", end)
+        keys = [self.message(peer), *peer.receipts[:: len(peer.receipts) // 100 + 1]]
+        unclear = {await self.look_up(peer, it) for it in keys} - {"delivered", "never", "unknown"}
+        self.world.expect("P13", f"other fates of settled keys at {peer.name}", list(unclear), [])
+        async with turns:
+            await self.read_through(peer, "second", end)
+            # This one allows no gaps. If it meets one, it tries to resume after that.
+            last = await self.read_through(peer, "strict", end)
         if last.get("reason") == "lost" and last["through"] < end:
             reply, stream = await peer.api.open(f"/v1/events?after={last['place']}")
             what, got = f"resuming after a gap at {peer.name}", reply.json.get("error")

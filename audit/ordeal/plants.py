@@ -487,7 +487,7 @@ def wrong_answer(promise):
     plant(promise)(spoil)
 
 
-for name in ("P26", "P28", "P31", "P33", "P50", "P51", "P52", "P53", "P54", "P72"):
+for name in ("P13", "P26", "P28", "P31", "P33", "P50", "P51", "P52", "P53", "P54", "P72"):
     wrong_answer(name)
 
 
@@ -529,3 +529,22 @@ def a_sound_peer_stands_still(f, rows):
 @plant("P50")
 def a_crash_is_a_copy(f, rows):
     next(it for it in f["status"] if not f["moved"] and not f.disk_faults(it["peer"]))["is_copy"] = True
+
+
+@plant("P13")
+def a_young_key_expires(f, rows):
+    lookup = next(it for it in reversed(f["lookup"]) if (f.status_before(it) or {}).get("time_ms", 0) > 605_000 and it["after"] > 2000)
+    lookup["fate"] = "unknown"
+
+
+@plant("P14")
+def a_look_up_names_no_event(f, rows):
+    first(f["lookup"] if f["last"] and not f.recoveries else [], fate="delivered")["position"] = 10**9
+
+
+@plant("P4")
+def a_stream_lags_behind_its_status(f, rows):
+    call = sound_receipt(f)
+    readings = (it["reading"] for it in f["reading"] if (it["peer"], it["reader"]) == (call["peer"], "witness"))
+    items = [item for it in readings for item in f.items.get(it, [])]
+    next(it for it in items if it.get("position") == call["position"])["t"] = call["t0"] + 13

@@ -130,7 +130,11 @@ def may_lack(f: Facts, gap: Row) -> bool:
         f.items[it["reading"]] for it in f["reading"] if (it["peer"], it["reader"]) == (gap["peer"], "witness")
     )
     has_skipped = any(it.get("reason") == "lost" for items in witnessed for it in items)
-    has_leapt = any(it["unfetched"] and it["t0"] < gap["t"] + 1 for it in f.statuses.get(gap["peer"], []))
+    had = max(
+        (it["position"] or 0 for it in f["news"] if it["reader"] == gap["reader"] and it["t"] < gap["t"]), default=0
+    )
+    leaps = (it["unfetched"] for it in f.statuses.get(gap["peer"], []) if it["t0"] < gap["t"] + 1)
+    has_leapt = any(it and had <= it["through"] for it in leaps)
     return (
         has_skipped
         or has_leapt

@@ -2,6 +2,7 @@
 
 from asyncio import sleep
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import pairwise
 from typing import Any
 
@@ -11,11 +12,12 @@ from plants import plant, wrong_answer
 from power import reboots_lose_writes
 from trials import hurt, key_life, kill_at_receipt, start_all, steady_world, trial
 from visitors import Row
-from world import RECOVERY_S, Stuck, World
+from world import RECOVERY_S, Misfire, Stuck, World
 
 BRISK = 2
 """Rounds in a period. A world on loopback with a quiet core makes about five."""
 SHORTEST_EVICTION_S = 3.2
+TERSE_FORMAT = 11
 
 
 async def gather_pace(w: World, after: str) -> None:
@@ -73,6 +75,51 @@ async def hasty_dozen(w: World) -> None:
     await haste(w, 12)
 
 
+def log_format(peer: Any) -> int:
+    """That of its last segment."""
+    for segment in sorted((peer.dir / "log").glob("*.seg"))[-1:]:
+        with suppress(FileNotFoundError), segment.open("rb") as file:
+            return int.from_bytes(file.read(12)[8:], "little")
+    return 0
+
+
+async def terse_logs(w: World) -> None:
+    """A log loses power just as it takes the terse format. Then all do, with terse records that were not synced."""
+    await reboots_lose_writes(w)
+    peers = await steady_world(w, 4, rate=120, snapshot_every=None)
+
+    async def lose_power(victims: list[Any]) -> None:
+        await w.kill(*victims)
+        for peer in victims:
+            peer.disk.resume()
+        w.reboot(*victims)
+        await start_all(w, victims)
+
+    for peer in w.dice.sample(peers, 4):
+        await w.settle("P29", "a power cut")
+        await w.kill(peer)
+        w.empty_log(peer)
+        starting, end = w.spawn(w.start(peer, join=w.guides(peer))), w.now() + RECOVERY_S
+        while log_format(peer) != TERSE_FORMAT and w.now() < end:
+            await sleep(0.001)
+        peer.disk.stall()
+        if log_format(peer) != TERSE_FORMAT:
+            raise Misfire("no round ended early")
+        await starting
+        await lose_power([peer])
+        for _ in range(2):
+            await w.settle("P29", "a power cut")
+            w.strike("outage", peers)
+            for victim in w.dice.sample(peers, w.dice.randint(1, 4)):
+                victim.disk.stall()
+            await sleep(w.dice.uniform(0, 0.3))
+            await lose_power(peers)
+            w.mend("outage", peers)
+    await w.settle("P29", "the last power cut")
+    if not any(peer.disk.lost["ends of the log"] for peer in peers):
+        raise Misfire("no cut took anything from a log")
+
+
 async def hasty_key_life(w: World) -> None:
     """A key is retried for just under ten minutes of a busy world, which makes several times as many rounds."""
     await key_life(w, rate=40)
@@ -108,6 +155,7 @@ def early_rounds_take_whole_periods(f: Facts, _: list[Row]) -> None:
 
 
 trial(cores=2, seconds=200)(haste)
+trial(cores=2, seconds=220)(terse_logs)
 trial(cores=6, seconds=200)(hasty_dozen)
 trial(cores=1, seconds=640)(hasty_key_life)
 promise(68, "rounds that end early hurry nothing that is promised in time")(time_is_not_hurried)

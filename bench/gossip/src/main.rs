@@ -20,9 +20,6 @@ use serde_json::json;
 
 use stage::Stage;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// iroh-gossip on the lab's network. What is not given here is at iroh-gossip's default.
 #[derive(Parser)]
 struct Args {

@@ -98,7 +98,7 @@ export async function proxy() {
 }
 
 /** `tab()` opens a page with storage of its own, in which the package is `m`. `lasting` starts a browser that keeps its storage in a folder. */
-export async function openBrowser(html = PAGE) {
+export async function openBrowser(html = PAGE, gateway = "127.0.0.1") {
   const files = createServer((request, response) => {
     const name = basename(request.url.split("?")[0]);
     const file = ["../dist/", "./rules/"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
@@ -108,7 +108,7 @@ export async function openBrowser(html = PAGE) {
   }).listen(0, "127.0.0.1");
   const options = {
     executablePath: process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((it) => join(it, "chromium")).find(existsSync),
-    args: ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+    args: ["--no-proxy-server", `--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE ${gateway}`],
   };
   const browser = await chromium.launch(options);
   endings.push(() => (files.close(), browser.close()));

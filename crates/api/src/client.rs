@@ -88,7 +88,7 @@ impl Client {
     pub fn open(dir: &Path, api: Option<SocketAddr>) -> anyhow::Result<Self> {
         anyhow::ensure!(
             !data_dir::is_embedded(dir),
-            "the peer in {} has no API, since it is inside a game or is just starting; have the game serve one, as docs/embedding.md says",
+            "the peer in {} has no API, since it is inside a game or is just starting; have the game serve one, as docs/operations.md says",
             dir.display()
         );
         let (token, is_direct) = (data_dir::read_token(dir)?, api.is_none());

@@ -3,8 +3,9 @@
 //! Any local process can connect. So while the server is crowded it closes every connection that has
 //! had a second to show the token, and has not.
 //!
-//! It has two threads, and the peer is on neither. One reads every request and answers it. A connection whose
-//! answer is an endless stream moves to the other, so no number of readers can delay a call.
+//! It has three threads, and the peer is on none of them. One reads every request, and answers the calls to publish.
+//! Other requests are answered on the second, since they may wait for the peer's lock, which a starved peer holds for
+//! seconds (journal 7200). A connection whose answer is an endless stream moves to the third. So nothing delays a call.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -14,6 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::middleware::Next;
+use axum::response::Response;
 use futures_util::FutureExt;
 use hyper::Request;
 use hyper::server::conn::http1;
@@ -96,7 +101,8 @@ pub struct Server {
     held: Held,
     max_connections: usize,
     calls: Worker,
-    /// It has no sockets of its own, so waking it takes a system call only if it sleeps.
+    /// These have no sockets of their own, so waking one takes a system call only if it sleeps.
+    pub(crate) queries: Worker,
     streams: Worker,
 }
 
@@ -114,6 +120,7 @@ impl Server {
         let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES)?;
         let max_connections = files.saturating_sub(RESERVED_FILES).clamp(1, MAX_CONNECTIONS);
         let calls = Worker::start("murmuration-api", Builder::enable_io)?;
+        let queries = Worker::start("murmuration-queries", |it| it)?;
         let streams = Worker::start("murmuration-streams", |it| it)?;
         let _entered = calls.runtime.enter();
         Ok(Self {
@@ -121,6 +128,7 @@ impl Server {
             listener: socket.listen(4096)?,
             max_connections: max_connections as usize,
             calls,
+            queries,
             streams,
         })
     }
@@ -208,6 +216,22 @@ impl Server {
         drop((self.held, self.listener, closing, closings, keys));
         let _ = timeout(FAREWELL, async { while connections.join_next().await.is_some() {} }).await;
         outcome
+    }
+}
+
+/// Answers a request on another thread. That work ends with the request, as it would on this one.
+pub(crate) async fn answer_on(
+    State(thread): State<Handle>,
+    request: Request<Body>,
+    next: Next,
+) -> Response {
+    let mut task = JoinSet::new();
+    task.spawn_on(next.run(request), &thread);
+    match task.join_next().await.expect("it has a task") {
+        Ok(response) => response,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The server has stopped, and this connection goes with it.
+        Err(_) => std::future::pending().await,
     }
 }
 

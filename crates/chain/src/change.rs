@@ -12,8 +12,8 @@ use crate::types::{
     VoteSignature, World,
 };
 
-/// How long a signed application can be used. Joining and leaving each take a window, so it has
-/// expired before its peer can be off the roster again, and have erased its vote key.
+/// How long a signed application can be used. A peer asks to leave only a window after its join or return, and
+/// leaving takes another. So it has expired before its peer can be off the roster again, and have erased its vote key.
 pub const APPLICATION_ROUNDS: u64 = 2 * WINDOW;
 /// A recovery has a bit for each of this many slots, which fills its parcel. Survivors in higher slots
 /// join again by themselves.
@@ -99,6 +99,8 @@ pub enum Change {
     End(End),
     /// The owner has named other voters.
     Name(Box<Naming>),
+    /// As a join, but a peer that is off the roster may publish from the very next round.
+    Return(Box<Application>),
 }
 
 /// A time on the logical clock: the low bits of a period, and 256ths of that.
@@ -126,7 +128,15 @@ impl Change {
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
             Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
-            Tempo(_) | End(_) | Name(_) => LedgerVersion::V3,
+            Tempo(_) | End(_) | Name(_) | Return(_) => LedgerVersion::V3,
+        }
+    }
+
+    /// The application of a join or a return.
+    pub fn application(&self) -> Option<&Application> {
+        match self {
+            Self::Join(it) | Self::Return(it) => Some(it),
+            _ => None,
         }
     }
 }
@@ -179,7 +189,7 @@ impl Work {
             (self.publisher, self.joins, self.others) = (Some(publisher), 0, 0);
         }
         let (spent, cost) = match change {
-            Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
+            Change::Join(_) | Change::Return(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
             Change::Renew(_) | Change::Revoke(_) | Change::Amend(_) | Change::Name(_) => {
                 (&mut self.others, SIGNED_CHANGE_WORK)
             }

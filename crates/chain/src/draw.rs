@@ -103,6 +103,11 @@ impl Succession {
         self.ceiling.map_or(liars, |ceiling| liars.min(ceiling))
     }
 
+    /// The most liars that there may be among so many `voters`.
+    pub fn liars_among(&self, voters: usize) -> usize {
+        self.census.liars(voters)
+    }
+
     /// Whether the honest candidates are a quorum by themselves, or else may be all that there will be.
     fn has_enough_candidates(&self, roster: &Roster) -> bool {
         self.are_enough(roster.candidates().count(), roster.voters().count())

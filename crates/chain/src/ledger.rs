@@ -625,7 +625,7 @@ impl Ledger {
         change: &Change,
         scheme: Scheme,
     ) -> Result<(), FalseKey> {
-        if let Change::Join(it) = change
+        if let Some(it) = change.application()
             && it.vote_key.is_some()
             && !(self.may_join_as_voter(it.contact.id) || author == OWNER)
         {

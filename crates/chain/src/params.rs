@@ -6,6 +6,8 @@ use crate::types::{CouncilSettings, LedgerVersion, Round};
 
 /// How many rounds can be open at once. About ten usually are.
 pub const WINDOW: u64 = 32;
+/// A lone voter's guest signs a small parcel for this many rounds, of which the voter chooses one.
+pub const TENDERED: u64 = 8;
 /// A quiet world seals this many empty rounds with one vote, which keeps a peer under 100 kbit/s.
 pub const QUIET_BATCH: u64 = 16;
 /// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.

@@ -274,9 +274,21 @@ impl Parcel {
     }
 
     fn claim(&self, world: &Hash) -> (PeerId, Vec<u8>, Signature) {
-        let (body, signature) = self.bytes.split_at(self.bytes.len() - SIGNATURE_BYTES);
-        let halves = signature.as_chunks().0;
-        (self.author, statement(world, body), Signature([halves[0], halves[1]]))
+        let body = &self.bytes[..self.bytes.len() - SIGNATURE_BYTES];
+        (self.author, statement(world, body), self.signature())
+    }
+
+    /// Its author's signature.
+    pub fn signature(&self) -> Signature {
+        let halves = self.bytes[self.bytes.len() - SIGNATURE_BYTES..].as_chunks().0;
+        Signature([halves[0], halves[1]])
+    }
+
+    /// The items of an encoded parcel under another header and signature. Nothing is checked.
+    pub fn readdressed(bytes: &[u8], header: Header, signature: Signature) -> Option<Vec<u8>> {
+        let mut input = Reader(&bytes[..bytes.len().checked_sub(SIGNATURE_BYTES)?]);
+        Header::read(&mut input).ok()?;
+        Some([&header.to_bytes(), input.0, signature.0.as_flattened()].concat())
     }
 
     /// What it carries, but for changes that this release cannot read. A later one may seal such a parcel.

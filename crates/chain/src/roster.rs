@@ -2,7 +2,9 @@
 //!
 //! Joins, leaves and evictions are sealed like events, so every peer holds the same roster. A change
 //! takes effect at least [`WINDOW`] rounds after the round that sealed it. One roster therefore
-//! knows the members of every round that can be open.
+//! knows the members of every round that can be open, but for those that [return](Change::Return).
+//! They publish from the next round on, in a slot that was free. So a later roster only adds to what an earlier
+//! one says of an open round, and a peer that lacks a return drops those parcels until it has it.
 //!
 //! Members sit on `RINGS` rings, each in the order of a salted hash. A member's *neighbours* on
 //! the rings watch it. If enough accuse it of silence, and it does not answer, it is evicted. A new
@@ -408,7 +410,7 @@ impl Roster {
         change: &Change,
     ) -> Result<Option<Slot>, FalseKey> {
         match change {
-            Change::Join(application) => {
+            Change::Join(application) | Change::Return(application) => {
                 let Application { contact, certificate, vote_key, .. } = &**application;
                 if self.has_use_for(application)
                     && application.is_valid(world, round)
@@ -430,7 +432,8 @@ impl Roster {
                     let certified = validity.map(|_| blake3::hash(&pack(certificate)).into());
                     let lot = lot(&certified.unwrap_or(*chain), contact.id);
                     let key = vote_key.as_ref().map(|(key, _)| key.clone());
-                    let member = Member::new(*contact, key, round + WINDOW, lot);
+                    let wait = if matches!(change, Change::Return(_)) { 1 } else { WINDOW };
+                    let member = Member::new(*contact, key, round + wait, lot);
                     return Ok(Some(self.admit(Member { validity, sponsor, ..member })));
                 }
             }

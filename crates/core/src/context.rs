@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use crate::chain::council::Notary;
 use crate::chain::memo::Shared;
+use crate::council::timing::Timing;
 use crate::io::durable::Log;
 use crate::net::Net;
 use crate::net::rate_limit::RateLimits;
-use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::stages::Stopwatch;
 use crate::store::record::Record;
@@ -27,7 +27,9 @@ pub(crate) struct Context {
     pub claimed: Option<LedgerVersion>,
     /// Whether it asks for rounds to [end early](crate::chain::tempo).
     pub ends_early: bool,
-    pub serves_clients: bool,
+    /// Whether it has a gateway, whether that has any client, and whether one of those cannot keep up.
+    pub is_gateway: bool,
+    pub has_clients: bool,
     pub has_slow_client: bool,
     pub identity: Identity,
     /// The vote secret of a peer that its world does not name as a voter.
@@ -71,7 +73,8 @@ impl Context {
             newest: LedgerVersion::NEWEST,
             claimed: None,
             ends_early: false,
-            serves_clients: false,
+            is_gateway: false,
+            has_clients: false,
             has_slow_client: false,
             world,
             identity,

@@ -18,42 +18,43 @@
 //!
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
-//!    that names the round (`publish/publisher.rs`). In a small world, name an early end for it (`publish/tempo.rs`).
+//!    that names the round (`publish/publisher.rs`). In a small world, name an early end for it (`publish/tempo.rs`),
+//!    and let a lone voter choose among several rounds (`publish/tenders.rs`).
 //! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again unless two admit it by
 //!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
 //! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
 //!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
-//!    a few listeners (`spread/parcels.rs`).
+//!    a few listeners (`gossip/spread/parcels.rs`).
 //! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
 //!    Ask the parent again for any *batch* whose number is missing (`gossip/batches.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
 //! precommit to its log before it sends it. Hubs add the votes up (`council/exchange.rs`).
 //!
-//! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
+//! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`council/draft.rs`).
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
-//!    vote. This is attempt 0, which has no proposer (`order/round/prevote.rs`). In a council with hubs it *backs* a
-//!    draft, and *holds* it once it has synced the set. It then prevotes no other until it is released (`voting/fast.rs`).
+//!    vote. This is attempt 0, which has no proposer (`council/round/prevote.rs`). In a council with hubs it *backs* a
+//!    draft, and *holds* it once it has synced the set. It then prevotes no other until it is released (`council/voting/fast.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
-//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`voting/sending.rs`).
-//!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
+//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/voting/sending.rs`).
+//!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`council/suggestion.rs`).
 //! 8. *Upon a suggestion, or its hub's redraft,* prevote it. For a redraft a seat may leave attempt 0 at once
-//!    (`voting/splits.rs`). A locked seat prevotes another set only if that has a
+//!    (`council/voting/splits.rs`). A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
 //! **Every member delivers.** A certificate of precommits is the round's *proof*. So are the first prevotes of
 //! about seven eighths of the seats, if all back one set and a quorum hold it (`council/exchange/race.rs`).
 //!
 //! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
-//!    of its set (`gossip/repair.rs`), and pass the proof on (`spread/proofs.rs`).
+//!    of its set (`gossip/repair.rs`), and pass the proof on (`gossip/spread/proofs.rs`).
 //! 10. *Upon having the proof and the set of the round after the head,* apply the set to the ledger
 //!     (`chain/ledger.rs`), sort its events by (timestamp, broadcaster, sequence) into a [`Block`]
 //!     (`chain/block.rs`), and append that to the log (`peer/history.rs`).
 //! 11. *Upon the block being synced,* deliver it, and accept this peer's own calls in it (`io/durable.rs`).
 //!     Those that the round left out go back to rule 1, in order and under new IDs.
-//! 12. *Upon a parcel that its sealed round lacks,* drop it, and report a late [`Gap`] (`spread/late.rs`).
+//! 12. *Upon a parcel that its sealed round lacks,* drop it, and report a late [`Gap`] (`gossip/spread/late.rs`).
 //!
 //! **The world changes.**
 //!
@@ -67,8 +68,8 @@
 //!     nobody retains them, skip to a checkpoint that its [`Roots`] vouch for (`sync/rule.rs`) and
 //!     report a lost [`Gap`]. With no root, wait and say so. A newcomer first has its witnesses confirm
 //!     what small councils have sealed.
-//! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
-//!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
+//! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets, unless
+//!     the nonce's round also put it back on the roster. Vote before it only in a stall, saying how good the memory is (`council/fence.rs`).
 //!
 //! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
 //! They deliver the *same* events because two quorums share an honest seat: rules 5, 6, 8, 14 and 16.
@@ -96,25 +97,25 @@
 //! 1. `peer/tick.rs`: the loop that calls everything else.
 //! 2. `gossip/tree.rs`: how a parcel reaches everyone in a large world.
 //! 3. `chain/vote.rs`: all the rules that safety rests on, with no time, network or signatures.
-//! 4. `order/round/prevote.rs`: which set a seat prevotes, and when.
+//! 4. `council/round/prevote.rs`: which set a seat prevotes, and when.
 //! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
 //! 6. `chain/block.rs`: the sort.
 //!
 //! # Layers
 //!
-//! A module names only those in the rows below its own, and no files form a cycle. A test keeps it so.
+//! An event goes from `publish` through `gossip` to `council`, and then into the ledger. A module names only those
+//! in the rows below its own, and no files form a cycle. A test keeps it so.
 //!
 //! | Modules | Have |
 //! |---|---|
 //! | `peer` | [`Peer`], which routes each input to the parts below |
-//! | `publish`, `voting` | This peer's own events; its work as a seat and as a hub |
-//! | `spread`, `restart`, `recoveries`, `snapshots`, `heads` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots; signing for clients of topics |
+//! | `publish`, `council/voting` | This peer's own events; its work as a seat and as a hub |
+//! | `gossip/spread`, `restart`, `recoveries`, `snapshots`, `heads` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots; signing for clients of topics |
 //! | `members`, `sync` | Its links and its place on the roster; catching up, and serving those who do |
 //! | `replica` | Its ledger, window and clock |
 //! | `context` | What every part is lent: the network, the log and the alarm |
-//! | `order` | The open rounds |
-//! | `council` | A seat's votes, and collecting them |
-//! | `gossip` | Bringing parcels to everyone |
+//! | The rest of `council` | The open rounds, a seat's votes, and collecting them |
+//! | The rest of `gossip` | Bringing parcels to everyone |
 //! | `net` | Links, the clock, and congestion control |
 //! | `io` | Outputs, and what waits for the disk |
 //! | `wire`, `store` | The formats of datagrams and of the log |
@@ -134,19 +135,16 @@ mod heads;
 mod io;
 mod members;
 mod net;
-mod order;
 mod peer;
 mod publish;
 mod recoveries;
 mod replica;
 mod restart;
 mod snapshots;
-mod spread;
 mod stages;
 mod store;
 mod sync;
 mod timeouts;
-mod voting;
 
 // The lab plays liars, so it needs the votes and the frames.
 #[cfg(feature = "lab")]

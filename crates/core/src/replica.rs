@@ -3,7 +3,9 @@
 //! Other parts fill the open rounds. Only this one moves the head or the clock.
 
 mod ends;
+mod lone;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +15,11 @@ use crate::chain::ledger::Ledger;
 use crate::chain::marks::Marks;
 use crate::chain::proof::Sealed;
 use crate::context::Context;
+use crate::council::round::OpenRound;
+use crate::council::window::Window;
 use crate::forecheck::Forecheck;
 use crate::net::Net;
 use crate::net::clock::Clock;
-use crate::order::round::OpenRound;
-use crate::order::window::Window;
 use crate::params::{JOIN_US, SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 
@@ -36,7 +38,16 @@ pub(crate) struct Replica {
     held_through: Round,
     /// When the last sealed round with parcels ended.
     last_busy_end: Time,
+    lone: Lone,
     forecheck: Forecheck,
+}
+
+/// What a [lone] voter paces its votes by.
+#[derive(Default)]
+struct Lone {
+    patient_until: Time,
+    /// The latest rounds whose ends the guests learn from this peer, and when it first sent them one.
+    announced: VecDeque<(Round, Time)>,
 }
 
 impl Replica {
@@ -52,6 +63,7 @@ impl Replica {
             fell_behind: None,
             held_through: Round(0),
             last_busy_end: Time(0),
+            lone: Lone::default(),
             forecheck: Forecheck::default(),
             ledger,
         }
@@ -181,7 +193,7 @@ impl Replica {
 
     /// Steers the clock by the neighbours' offsets. A world with a tempo needs it as exact as its paths allow.
     pub fn steer_clock(&mut self, now: Time, offsets: impl Iterator<Item = i64>, path: Duration) {
-        self.clock.steer(now, offsets, (self.ledger.tempo.allowed > 0).then_some(path / 8));
+        self.clock.steer(now, offsets, (self.ledger.pace() > 0).then_some(path / 8));
         self.settle_clock(now);
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-/// The top-level modules, from the lowest level up. Those of one level may not name each other.
+/// Folders, from the lowest level up. Those of one level may not name each other. One that is listed inside another is no part of it.
 type Levels = &'static [&'static [&'static str]];
 
 /// The lowest are what the core's root takes from the chain's crate.
@@ -20,13 +20,16 @@ const CORE: Levels = &[
     &["net"],
     &["gossip"],
     &["council"],
-    &["order"],
+    &["council/draft", "council/suggestion", "council/timing"],
+    &["council/round"],
+    &["council/window"],
+    &["council/ballot"],
     &["context"],
     &["forecheck"],
     &["replica"],
     &["sync", "members"],
-    &["spread", "restart", "recoveries", "snapshots", "heads"],
-    &["publish", "voting"],
+    &["gossip/spread", "restart", "recoveries", "snapshots", "heads"],
+    &["publish", "council/voting"],
     &["peer"],
 ];
 
@@ -183,13 +186,17 @@ fn imports(sources: &Sources, is_spread: fn(&str) -> bool) -> Imports {
     imports
 }
 
-fn folder(module: &str) -> &str {
-    module.split('/').next().unwrap()
+/// The innermost listed folder that a module is in, or the root.
+fn folder(levels: Levels, mut module: &str) -> &str {
+    while !module.is_empty() && !levels.iter().any(|level| level.contains(&module)) {
+        module = parent(module);
+    }
+    module
 }
 
 /// The root is above everything: its exports hide where a name comes from.
 fn level(levels: Levels, module: &str) -> usize {
-    let listed = levels.iter().position(|level| level.contains(&folder(module)));
+    let listed = levels.iter().position(|level| level.contains(&folder(levels, module)));
     assert!(listed.is_some() || module.is_empty(), "give `{module}` a place among the levels");
     listed.unwrap_or(levels.len())
 }
@@ -207,7 +214,7 @@ fn leads_to(imports: &Imports, from: &str, to: &str) -> bool {
 }
 
 fn fault(levels: Levels, imports: &Imports, (from, to): &(String, String)) -> Option<&'static str> {
-    if folder(from) == folder(to) {
+    if folder(levels, from) == folder(levels, to) && !folder(levels, to).is_empty() {
         leads_to(imports, to, from).then_some("in a cycle")
     } else {
         (level(levels, to) >= level(levels, from)).then_some("not downward")
@@ -246,8 +253,15 @@ fn imports_go_downward_and_form_no_cycle() {
 fn only_listed_modules_of_the_protocol_form_a_cycle_with_their_own_files() {
     assert_layered(("chain", CHAIN), |it| ["clients", "ledger"].contains(&it));
     assert_layered(("core", CORE), |it| {
-        ["peer", "council/exchange", "members/membership", "restart", "spread", "sync/catchup"]
-            .contains(&it)
+        [
+            "peer",
+            "council/exchange",
+            "members/membership",
+            "restart",
+            "gossip/spread",
+            "sync/catchup",
+        ]
+        .contains(&it)
     });
 }
 

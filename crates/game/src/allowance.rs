@@ -3,10 +3,12 @@
 //! Every rule draws on the *common* pool. What that does not offer comes from the *reserve*, as far as the account
 //! has *credit* of its own, or from the *world's* pool if no player has set the rule off. A pool that is down to
 //! its *floor* offers each rule only a small part of what it has, so it takes a flood of events to starve a cheap one.
-//! Journals 4401 and 5701 have the reasons for the numbers.
+//! Each topic has its [`Share`] of the pools. Journals 4401 and 5701 have the reasons for the numbers.
 
 use murmuration_module::Limits;
 use serde::{Deserialize, Serialize};
+
+use crate::share::Share;
 
 /// The steps that each pool gains in a millisecond: the common one, the reserve and the world's.
 const RATES: [u64; 3] = [500_000, 150_000, 50_000];
@@ -19,8 +21,6 @@ const REST: (u64, u64) = (2_000, 3);
 const RATIONS: u64 = 256;
 /// An account's credit gains so many steps in a millisecond, up to one whole rule.
 const CREDIT_RATE: u64 = 1_000;
-/// Each topic has its own pools, since a client sees no others. They share the rates among this many at most.
-const MOST_SHARES: u64 = 16;
 
 /// The layer's own work around a rule. One that is offered no more than this is not begun.
 pub(crate) const RULE_STEPS: u64 = 20_000;
@@ -32,7 +32,7 @@ const WHOLE: u64 = Limits::RULE.steps + RULE_STEPS;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pools {
-    shares: u64,
+    pub share: Share,
     /// What each lacks of being full, as of `at_ms`.
     spent: [u64; 3],
     at_ms: u64,
@@ -50,6 +50,12 @@ pub(crate) struct Credit {
 pub(crate) struct Offer {
     common: u64,
     second: (usize, u64),
+    share: Share,
+}
+
+/// The offer on which a rule has all the steps that it may take.
+fn whole(share: Share) -> u64 {
+    share.limits().steps + RULE_STEPS
 }
 
 impl Credit {
@@ -66,28 +72,29 @@ impl Offer {
 
     /// How long a key rests whose move has wasted these steps.
     pub fn rest_ms(self) -> u64 {
-        (self.steps() / CREDIT_RATE).min(REST.0) + REST.1 * self.steps() / RATES[0]
+        (self.steps() / CREDIT_RATE).min(REST.0)
+            + REST.1 * self.steps() / (RATES[0] / self.share.of_bursts())
     }
 
     /// Whether a rule that runs out of these steps would have failed anyway.
     pub fn is_whole(self) -> bool {
-        self.steps() == WHOLE
+        self.steps() == whole(self.share)
     }
 }
 
 impl Pools {
-    pub fn new(topics: usize) -> Self {
-        Self { shares: (topics as u64).clamp(1, MOST_SHARES), spent: [0; 3], at_ms: 0 }
+    pub fn new(share: Share) -> Self {
+        Self { share, spent: [0; 3], at_ms: 0 }
     }
 
     /// Whether these could be any world's. A snapshot may be anyone's work.
     pub fn is_sound(&self) -> bool {
-        (1..=MOST_SHARES).contains(&self.shares) && (0..3).all(|it| self.spent[it] <= self.size(it))
+        (0..3).all(|it| self.spent[it] <= self.size(it))
     }
 
-    /// Among how many topics the world's rates are shared.
-    pub fn shares(&self) -> u64 {
-        self.shares
+    /// Adds the steps that an event brings.
+    pub fn take_event(&mut self) {
+        self.spent[0] = self.spent[0].saturating_sub(self.share.event_steps());
     }
 
     pub fn fill(&mut self) {
@@ -95,36 +102,38 @@ impl Pools {
     }
 
     fn floor(&self, pool: usize) -> u64 {
-        (RATES[pool] / self.shares * FLOOR.0).max(FLOOR.1)
+        (RATES[pool] / self.share.of_rates() * FLOOR.0).max(FLOOR.1 / self.share.of_bursts())
     }
 
     fn size(&self, pool: usize) -> u64 {
-        2 * self.floor(pool) + WHOLE
+        2 * self.floor(pool) + whole(self.share)
     }
 
     fn ration(&self, pool: usize) -> u64 {
         let level = self.size(pool) - self.spent[pool];
-        level.saturating_sub(self.floor(pool)).max(level / RATIONS)
+        let least = (level / RATIONS).max(level.min(self.share.event_steps()));
+        level.saturating_sub(self.floor(pool)).max(least)
     }
 
     /// `credit` gives the account's, or none for a rule of the world's. It is asked only if it matters.
     pub fn offer(&mut self, now_ms: u64, credit: impl FnOnce() -> Option<u64>) -> Offer {
         let passed = now_ms.saturating_sub(self.at_ms);
         for (spent, rate) in self.spent.iter_mut().zip(RATES) {
-            *spent = spent.saturating_sub(passed.saturating_mul(rate / self.shares));
+            *spent = spent.saturating_sub(passed.saturating_mul(rate / self.share.of_rates()));
         }
         self.at_ms += passed;
-        let common = self.ration(0).min(WHOLE);
-        let (pool, most) = match (common < WHOLE).then(credit) {
+        let (share, whole) = (self.share, whole(self.share));
+        let common = self.ration(0).min(whole);
+        let (pool, most) = match (common < whole).then(credit) {
             None => (1, 0),
             Some(Some(credit)) => (1, credit),
-            Some(None) => (2, WHOLE),
+            Some(None) => (2, whole),
         };
-        Offer { common, second: (pool, self.ration(pool).min(most).min(WHOLE - common)) }
+        Offer { common, second: (pool, self.ration(pool).min(most).min(whole - common)), share }
     }
 
     /// Returns what the account's credit must pay. Steps beyond the offer fall to the common pool.
-    pub fn charge(&mut self, Offer { common, second: (pool, most) }: Offer, steps: u64) -> u64 {
+    pub fn charge(&mut self, Offer { common, second: (pool, most), .. }: Offer, steps: u64) -> u64 {
         let second = steps.saturating_sub(common).min(most);
         self.spent[pool] += second;
         self.spent[0] = (self.spent[0] + steps - second).min(self.size(0));

@@ -4,7 +4,9 @@
 //! such timer would be lost, so the activation is refused instead.
 
 use murmuration_module::limits::MAX_JSON_DEPTH;
-use murmuration_module::{Entry, Field, Limits, Manifest, Shape, State};
+use murmuration_module::{Entry, Field, Manifest, Shape, State};
+
+use crate::share::Share;
 
 /// The least steps in which JavaScript reads and writes back an item or a member, and the least that a key adds.
 /// Journals 4950 and 5701 have the measurements.
@@ -54,7 +56,7 @@ fn fault(json: &str, manifest: &Manifest) -> Option<&'static str> {
     let is_javascript = manifest.moves.is_some();
     if depth > MAX_JSON_DEPTH {
         Some("it nests too deeply. Raise the version, and flatten it in the migration")
-    } else if is_javascript && steps > Limits::RULE.growing_steps {
+    } else if is_javascript && steps > Share::of(manifest).limits().growing_steps {
         Some(
             "it is too large for a rule's steps. Make it a field of its own, and list that in `static tables`",
         )

@@ -13,6 +13,7 @@ use crate::envelope::pack;
 use crate::library::Halt;
 use crate::record::Record;
 use crate::replica::{Head, Replica, Stage};
+use crate::share::MAX_TOPICS;
 use crate::snapshot::{Clock, sections_of};
 use crate::terms::Terms;
 use crate::timers::TimerId;
@@ -31,8 +32,6 @@ const SNAPSHOT_MS_PER_MIB: u64 = 60_000;
 pub(crate) const FAR_BEHIND: u64 = 50_000;
 /// About what the log takes for an event besides its payload.
 const EVENT_BYTES: u64 = 64;
-/// The activation of all a game's topics must fit in what a peer may publish at once.
-const MAX_TOPICS: usize = 1024;
 
 /// A clone shares all its replicas.
 #[derive(Clone)]
@@ -73,7 +72,7 @@ pub(crate) fn topics_of(manifest: &Manifest) -> Result<Vec<Option<Topic>>, Strin
     let parse =
         |it: &String| it.parse().map(Some).map_err(|why| format!("the topic {it:?}: {why}"));
     let topics: BTreeSet<_> = manifest.topics.iter().map(parse).collect::<Result<_, _>>()?;
-    if topics.len() > MAX_TOPICS || topics.len() < manifest.topics.len() {
+    if topics.len() as u64 > MAX_TOPICS || topics.len() < manifest.topics.len() {
         return Err(format!("a game has at most {MAX_TOPICS} topics, and each once"));
     }
     Ok(if topics.is_empty() { vec![None] } else { topics.into_iter().collect() })

@@ -42,6 +42,7 @@ mod record;
 mod replica;
 mod screen;
 mod script;
+mod share;
 pub mod shell;
 mod snapshot;
 mod terms;

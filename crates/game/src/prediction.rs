@@ -19,7 +19,7 @@ const OTHERS_STEPS: [u64; 2] = [50_000_000, 2_000_000];
 /// once it is final, since it would be run again on every final state until then.
 pub(crate) const OWN_STEPS: u64 = 250_000_000;
 
-/// The same for those that a member's screen predicts itself. They take a few milliseconds.
+/// The same for those that a member's screen predicts itself, or an engine that is behind. They take a few milliseconds.
 pub(crate) const FRAME_STEPS: u64 = 30_000_000;
 
 /// Another player's move that is not final, after its place among all that were shown.
@@ -69,7 +69,9 @@ impl Prediction {
         let (time_ms, position) = (millis(self.base.time), self.base.position + self.moves);
         let call =
             Call { rule, player: Some(player), time_ms, position, topic: replica.topic.as_ref() };
-        let ran = call.run(rules, &mut self.state, Limits { steps, ..Limits::RULE });
+        let limits = replica.head.pools.share.limits();
+        let ran =
+            call.run(rules, &mut self.state, Limits { steps: steps.min(limits.steps), ..limits });
         RULE_STEPS + ran.map_or(steps, |it| it.steps)
     }
 

@@ -13,6 +13,7 @@ use crate::envelope::{Body, pack, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
 use crate::news::{FAILED, PUT_OFF};
 use crate::record::{Player, Record};
+use crate::share::Share;
 use crate::terms::Terms;
 use crate::{Cursor, News, Outcome, fitness};
 
@@ -85,7 +86,7 @@ impl Replica {
             history: None,
             timers_set: 0,
             cursor: Cursor::default(),
-            pools: Pools::new(manifest.topics.len()),
+            pools: Pools::new(Share::of(manifest)),
         };
         Self { topic, head, record: Record::default(), state: State::with_tables(&manifest.tables) }
     }
@@ -133,6 +134,14 @@ impl Replica {
         }
         let mut next = self.clone();
         (next.head.module, next.head.version) = (module.0, version);
+        let (share, nothing) = (Share::of(&manifest), State::default());
+        let before = if share == self.head.pools.share {
+            before
+        } else {
+            // An entry that the last rules could use may be too large for these.
+            next.head.pools = Pools::new(share);
+            &nothing
+        };
         next.state.reshape(tables);
         let ran = next.call(stage, Rule::Migrate(from, inherited), None, Limits::LARGE)?;
         next.state.add_tables(tables);
@@ -190,6 +199,7 @@ impl Replica {
     /// Takes any event but an activation that counts.
     pub fn event(&mut self, stage: &mut Stage, event: &Event) -> Result<(), Halt> {
         let (id, content) = (event.id.broadcaster, unwrap(&event.payload));
+        self.head.pools.take_event();
         match &content {
             Some((_, Body::Ban(ban))) => {
                 self.ban(stage, id, ban);
@@ -351,9 +361,9 @@ impl Replica {
         (player, sponsor): (Option<PeerId>, Option<PeerId>),
         terms: Grant,
     ) -> Result<Option<Ran>, Halt> {
-        let offer = self.offer(sponsor);
+        let (offer, limits) = (self.offer(sponsor), self.head.pools.share.limits());
         let (steps, prepaid, is_whole) = match terms {
-            Grant::Whole => (Limits::RULE.steps, 0, true),
+            Grant::Whole => (limits.steps, 0, true),
             Grant::Offered(prepaid) => {
                 (offer.steps().saturating_sub(RULE_STEPS), prepaid, offer.is_whole())
             }
@@ -361,8 +371,7 @@ impl Replica {
         if steps == 0 {
             return Ok(None);
         }
-        let ran =
-            self.call(stage, rule, player, Limits { steps: steps + prepaid, ..Limits::RULE })?;
+        let ran = self.call(stage, rule, player, Limits { steps: steps + prepaid, ..limits })?;
         self.pay(offer, sponsor, RULE_STEPS + ran.steps.saturating_sub(prepaid));
         let is_short = !is_whole && matches!(ran.verdict, Verdict::Failed(Failure::Steps, _));
         Ok((!is_short).then_some(ran))

@@ -52,9 +52,12 @@ pub(crate) struct Tray {
     /// The screen has had too few steps to predict all its moves.
     pub needs_guess: bool,
     pub wants_tentative: bool,
-    /// States that share little with the present one, and so take long to free.
-    pub discarded: Vec<View>,
+    /// The engine frees these, which would take a third of the screen's time, or seconds after a snapshot was loaded.
+    pub discarded: Vec<Outdated>,
 }
+
+/// States that the screen no longer shows.
+type Outdated = (Option<View>, Option<Prediction>);
 
 pub(crate) struct Batch {
     pub parts: VecDeque<Part>,
@@ -84,8 +87,8 @@ pub(crate) struct Screen {
     parts: VecDeque<Part>,
     /// The player's moves whose outcomes the program lacks, and the last that was ever among those.
     waiting: (VecDeque<(MoveId, Bytes)>, Option<MoveId>),
-    /// The view before the last, in case news says that they have little in common.
-    earlier: Option<View>,
+    /// They are discarded only at the next update, by when the program has let go of them too.
+    outdated: Vec<Outdated>,
     guess: Option<Prediction>,
     is_guess_the_engines: bool,
     rules: Option<Instance>,
@@ -95,7 +98,7 @@ pub(crate) struct Screen {
 
 impl Screen {
     pub fn new(player: Player, opening: &Opening, random: [u8; 32]) -> Self {
-        let (view, is_ready, told, parts, waiting, earlier, guess, is_guess_the_engines, rules) =
+        let (view, is_ready, told, parts, waiting, outdated, guess, is_guess_the_engines, rules) =
             Default::default();
         let (desk, cursor) =
             (Arc::new(Desk { player, tray: Mutex::default() }), opening.after.unwrap_or_default());
@@ -110,7 +113,7 @@ impl Screen {
             ended: None,
             parts,
             waiting,
-            earlier,
+            outdated,
             guess,
             is_guess_the_engines,
             rules,
@@ -175,7 +178,9 @@ impl Screen {
         loop {
             if let Some(notice) = self.next_in_batch() {
                 return Ok(Some(notice));
-            } else if !self.take_batch()? {
+            }
+            self.discard();
+            if !self.take_batch()? {
                 return Ok(None);
             }
         }
@@ -183,6 +188,7 @@ impl Screen {
 
     /// The news of whole batches, for one frame.
     pub fn update(&mut self) -> Result<Vec<Notice>, GameError> {
+        self.discard();
         let mut all = Vec::new();
         loop {
             all.extend(std::iter::from_fn(|| self.next_in_batch()));
@@ -205,6 +211,10 @@ impl Screen {
         !tray.batches.is_empty() || tray.ended.is_some()
     }
 
+    fn discard(&mut self) {
+        lock(&self.desk.tray).discarded.append(&mut self.outdated);
+    }
+
     fn take_batch(&mut self) -> Result<bool, GameError> {
         let mut tray = lock(&self.desk.tray);
         let Some(Batch { parts, guess }) = tray.batches.pop_front() else {
@@ -213,7 +223,8 @@ impl Screen {
             return self.check_open().map(|()| false);
         };
         drop(tray);
-        (self.parts, self.is_guess_the_engines, self.guess) = (parts, guess.is_some(), guess);
+        (self.parts, self.is_guess_the_engines) = (parts, guess.is_some());
+        self.outdated.push((None, std::mem::replace(&mut self.guess, guess)));
         Ok(true)
     }
 
@@ -222,8 +233,8 @@ impl Screen {
             match self.parts.pop_front()? {
                 Part::News(notice) => return Some(self.note(notice)),
                 Part::View(view) => {
-                    self.earlier = Some(std::mem::replace(&mut self.view, view));
-                    self.guess.take_if(|_| !self.is_guess_the_engines);
+                    let guess = self.guess.take_if(|_| !self.is_guess_the_engines);
+                    self.outdated.push((Some(std::mem::replace(&mut self.view, view)), guess));
                 }
                 Part::FirstWaiting(id) => {
                     while self.waiting.0.pop_front_if(|it| it.0 < id).is_some() {}
@@ -241,9 +252,6 @@ impl Screen {
             News::Settled { id, .. } => {
                 self.handed_out.iter_mut().for_each(|it| it.push(id));
                 self.waiting.0.pop_front_if(|it| it.0 == id);
-            }
-            News::Loaded(_) | News::Patched(_) => {
-                lock(&self.desk.tray).discarded.extend(self.earlier.take())
             }
             News::Ready => self.is_ready = true,
             News::Waiting(..) => self.is_ready = false,

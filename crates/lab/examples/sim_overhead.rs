@@ -12,9 +12,6 @@ use murmuration_lab::scenario::Scenario;
 use murmuration_lab::schedule::{SECOND, Schedule};
 use murmuration_lab::sim::{Boot, Node, Options, Protocol, Simulation};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const LINKS: usize = 32;
 const DATAGRAMS_PER_WAKE: usize = 13;
 const WAKE_EVERY: Duration = Duration::from_millis(10);

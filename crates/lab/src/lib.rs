@@ -21,3 +21,7 @@ pub mod suite;
 pub mod swarm;
 pub mod textbook;
 pub mod units;
+
+/// A simulation allocates millions of small buffers a second, on every core. It is set here so that the tests have it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

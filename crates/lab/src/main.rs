@@ -10,10 +10,6 @@ use murmuration_lab::history::{History, Outage};
 use murmuration_lab::run::SimArgs;
 use murmuration_lab::scenario::Pass;
 
-/// A simulation allocates millions of small buffers a second, on every core.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs scenarios on simulated or real peers, and judges what they delivered.
 ///
 /// Exits with 1 on a violation or a failed pass condition, and with 2 if it could not run.

@@ -13,12 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
 use murmuration_core::{
-    ClockJump, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
-    Time, World,
+    ClockJump, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Stage, Status,
+    Ticket, Time, World,
 };
 use murmuration_lab::check::judge;
 use murmuration_lab::history::{History, millis};
-use murmuration_lab::report::Figures;
+use murmuration_lab::report::{Figures, StageTable};
 use murmuration_lab::run::rehearse;
 use murmuration_lab::scenario::{Scenario, Scope, Target};
 use murmuration_lab::schedule::Schedule;
@@ -338,6 +338,21 @@ fn a_starved_hub_resigns_and_keeps_up_although_every_hop_is_a_little_late() {
 #[test]
 fn a_starved_feeder_resigns_and_keeps_up_by_a_parent() {
     assert_eq!(misses_of_two_starved("feeders"), 0);
+}
+
+/// The simulator's own processor serves here, since it holds a step's outputs back until its work is done.
+#[test]
+fn a_starved_publisher_stamps_its_calls_little_further_ahead_than_the_others() {
+    let text = "peers = 80\nseconds = 20\ncalm_s = 3\nchurn.per_minute = 0\n\
+        machines.shared.wait_ms = 2.5\n\
+        fault = [{ name = 'starved', at_s = 0, on.busiest = 1, do.busy_cores = 3 }]";
+    let famine = Famine { share: 1.0, starved: Vec::new() };
+    let history = run(&Scenario::parse(text).unwrap(), &famine, 2);
+    let figures = between(&history, 2.0, 20.0);
+    assert_eq!((figures.violations, figures.misses, figures.hung_calls), (0, 0, 0));
+    // It makes a fifth of the calls. They wait about 270 ms while it signs them amid its tick, as at first, and others' wait 150.
+    let until_end = StageTable::of(&history.runner.timings).times_ms[&Stage::CallToRoundEnd]["all"];
+    assert!(until_end.p90 <= 210, "{until_end:?}");
 }
 
 /// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.

@@ -136,15 +136,16 @@ impl Guest<'_> {
         Ok(bytes.len() as i32)
     }
 
-    /// Pays for the way to an entry.
-    fn walk(
+    /// Pays for the way to an entry, and gives its value.
+    fn walk<'a>(
         &mut self,
-        state: &State,
+        state: &'a State,
         field: &str,
         row: Option<&str>,
         each_fork: u64,
-    ) -> Result<(), Halt> {
-        self.pay(u64::from(state.store().depth(&state::key(field, row)) + 1) * each_fork)
+    ) -> Result<Option<&'a [u8]>, Halt> {
+        let (forks, value) = state.store().find(&state::key(field, row));
+        self.pay(u64::from(forks + 1) * each_fork).map(|()| value)
     }
 }
 
@@ -233,8 +234,7 @@ impl Host {
         if is_late && bytes > old {
             let advice = if row.is_some() { "Split its rows" } else { "Make it a table" };
             return Err(bad(format_args!(
-                "{field:.80} may not grow to {} kB in a rule that has taken over half of its steps. {advice}, or spread the work over timers",
-                bytes / 1000
+                "{field:.80} may not grow to {bytes} bytes in a rule that has taken over half of its steps. {advice}, or spread the work over timers"
             )));
         }
         Ok(())
@@ -251,8 +251,7 @@ impl Host {
             Import::Get => {
                 let (key, state) = (guest.key(a, b)?, self.state()?);
                 let (field, row) = names(&key);
-                guest.walk(state, field, row, price::FORK_READ)?;
-                let value = state.store().get(&state::key(field, row));
+                let value = guest.walk(state, field, row, price::FORK_READ)?;
                 let (bytes, given) = (value.map_or(0, <[u8]>::len), guest.give(c, d, value));
                 if bytes > self.largest.as_ref().map_or(BURDEN_BYTES, |it| it.0) {
                     self.largest = Some((bytes, key));
@@ -267,7 +266,7 @@ impl Host {
                         "{field:.80} is too large for one entry. Make it a table"
                     )));
                 }
-                if d as usize > LARGE_VALUE_BYTES {
+                if d as usize > self.left.large_value_bytes() {
                     self.check_growth(guest, (field, row), d as usize)?;
                 }
                 let value = guest.take(c, d)?;

@@ -31,7 +31,7 @@ pub use outcome::{
 pub use state::{Entry, Field, State, Unwritable};
 pub use store::{Damaged, Entries, Store};
 
-/// The version of the interface between host and module.
-pub const ABI: u32 = 1;
+/// The latest version of the interface between host and module.
+pub const ABI: u32 = 2;
 /// The custom section whose contents are the input of `init`.
 pub const SOURCE_SECTION: &str = "murmuration-source";

@@ -1,4 +1,4 @@
-//! What a module may be and do. ABI 1 fixes every number here, since outcomes depend on them.
+//! What a module may be and do. The ABI fixes every number here, since outcomes depend on them.
 
 /// The size of a module's file.
 pub const MAX_MODULE_BYTES: usize = 16 << 20;
@@ -81,6 +81,12 @@ impl Limits {
         timers: 1_000_000,
         told: 10_000,
     };
+
+    /// [`LARGE_VALUE_BYTES`], or as much less as this rule has fewer steps than others.
+    pub(crate) fn large_value_bytes(&self) -> usize {
+        let usual = Self::RULE.growing_steps;
+        (LARGE_VALUE_BYTES as u64 * self.growing_steps.min(usual) / usual) as usize
+    }
 
     pub(crate) const LOCATE: Self = Self { steps: 2_000_000, ..Self::INIT };
 

@@ -10,8 +10,8 @@ use crate::instrument::{glance_at, instrument};
 use crate::limits::{IMAGE_BYTES, MAX_KEY_BYTES, price};
 use crate::state::is_field_name;
 use crate::{
-    Compiled, Failure, Host, Limits, LoadError, Machine, MachineError, Manifest, ModuleId, Ran,
-    State, Stop, Verdict,
+    ABI, Compiled, Failure, Host, Limits, LoadError, Machine, MachineError, Manifest, ModuleId,
+    Ran, State, Stop, Verdict,
 };
 
 /// A module that is valid and instrumented, and is yet to be compiled.
@@ -69,11 +69,20 @@ impl Module {
         Self::new(prepared, compiled)
     }
 
+    /// Fails, since this build has no engine.
+    #[cfg(not(feature = "wasmtime"))]
+    pub fn load(_: &[u8]) -> Result<Self, LoadError> {
+        let advice = "this program was built without games; build it with the default features";
+        Err(MachineError(advice.into()).into())
+    }
+
     /// Runs the `init` of a module that any engine has compiled.
     pub fn new(prepared: Prepared, compiled: impl Compiled + 'static) -> Result<Self, LoadError> {
         let Prepared { id, source, names, .. } = prepared;
         let program = Program { id, compiled: Box::new(compiled), source, names };
-        let manifest = manifest(&program.start()?.1).map_err(LoadError::Invalid)?;
+        let manifest = program.start()?.1;
+        check_abi(&manifest)?;
+        let manifest = read_manifest(&manifest).map_err(LoadError::Invalid)?;
         Ok(Self { program: program.into(), manifest: manifest.into() })
     }
 
@@ -99,15 +108,22 @@ impl std::fmt::Debug for Module {
     }
 }
 
-fn manifest(json: &str) -> Result<Manifest, String> {
+/// A later release may run what this one cannot, so it is this machine that fails, and the module is not refused.
+fn check_abi(manifest: &str) -> Result<(), MachineError> {
+    let manifest = serde_json::from_str::<serde_json::Value>(manifest).unwrap_or_default();
+    match manifest["abi"].as_u64().filter(|it| *it > ABI.into()) {
+        Some(abi) => Err(MachineError(format!(
+            "they are built for ABI {abi}, and this release has ABI {ABI}, so update it"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn read_manifest(json: &str) -> Result<Manifest, String> {
     let manifest: Manifest =
         serde_json::from_str(json).map_err(|it| format!("its manifest is not valid: {it}"))?;
-    if manifest.abi != crate::ABI {
-        return Err(format!(
-            "it is built for ABI {}, and this release has ABI {}",
-            manifest.abi,
-            crate::ABI
-        ));
+    if manifest.abi == 0 {
+        return Err("there is no ABI 0".into());
     }
     for (what, names) in [("tables", &manifest.tables), ("topics", &manifest.topics)] {
         let fit = names.iter().filter(|it| is_field_name(it) && it.len() <= MAX_KEY_BYTES);

@@ -200,19 +200,28 @@ impl Store {
         Some(self.0.as_ref()?.nearest(key)).filter(|it| it.0 == key).map(|it| it.1)
     }
 
-    /// The number of forks on the way to `key`, which is what finding or changing it costs.
-    pub(crate) fn depth(&self, key: &[u8]) -> u32 {
-        self.0.as_ref().map_or(0, |it| it.descend(key, u32::MAX).1)
+    /// The number of forks on the way to `key`, which is what finding or changing it costs, and its value.
+    pub(crate) fn find(&self, key: &[u8]) -> (u32, Option<&[u8]>) {
+        let Some(mut at) = self.0.as_deref() else { return (0, None) };
+        let (mut depth, mut owners) = (0, 0);
+        while let Kind::Fork { bit, sides, .. } = &at.kind {
+            // A write usually follows, which counts an owner of each other side. Here those cache misses overlap.
+            owners ^= sides.iter().flatten().fold(0, |sum, it| sum ^ Arc::strong_count(it));
+            (at, depth) = (node(&sides[side(key, *bit)]), depth + 1);
+        }
+        std::hint::black_box(owners);
+        (depth, Some(at.nearest(key)).filter(|it| it.0 == key).map(|it| it.1))
     }
 
     /// Sets the value of `key`. If it has that value already, nothing is copied.
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
         let Some(root) = &self.0 else { return self.0 = leaf(key, value) };
-        let (near, old) = root.nearest(key);
+        let (end, forks) = root.descend(key, u32::MAX);
+        let (near, old) = end.nearest(key);
         match parting(key, near) {
             None if old == value => {}
             None => {
-                let (forks, more) = (self.depth(key), value.len() as i64 - old.len() as i64);
+                let more = value.len() as i64 - old.len() as i64;
                 *open(&mut self.0, key, forks, (0, more)) = leaf(key, value);
             }
             Some(bit) => {

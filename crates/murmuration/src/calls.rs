@@ -78,6 +78,15 @@ impl Batch {
     }
 }
 
+/// What the driver knew when it last refused calls, so that a refusal can be explained with no wait for the core.
+#[derive(Clone, Default)]
+pub(crate) struct Grounds {
+    /// Why the peer was not live.
+    pub reason: Option<String>,
+    /// Whether it has ever had no room for a key. Only then must the core be asked about one.
+    pub has_lacked_room: bool,
+}
+
 /// A look-up queues behind calls to publish, so that it never says "never" of one that is on its way.
 pub(crate) enum Request {
     Publish(Batch),

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use murmuration_core::ClientEvent;
 use tokio::sync::mpsc::error::TrySendError;
 
-use crate::calls::{Batch, CROWDED, Publication, QUEUED_CALLS, QUEUED_REQUESTS, Request, carry};
+use crate::calls::{
+    Batch, CROWDED, Grounds, Publication, QUEUED_CALLS, QUEUED_REQUESTS, Request, carry,
+};
 use crate::{
     KeyFate, Node, Pending, Position, Post, PublishError, Receipt, Refused, Stopped, lock,
 };
@@ -95,10 +97,11 @@ impl Node {
 
     /// Says for people why a call with this key failed, with what the peer knows of the cause.
     pub fn explain(&self, error: &PublishError, idempotency_key: Option<&[u8]>) -> String {
-        let is_full = |key| lock(&self.state.peer).lacks_room_for(key);
+        let Grounds { reason, has_lacked_room } = lock(&self.state.grounds).clone();
+        let is_full = |key| has_lacked_room && lock(&self.state.peer).lacks_room_for(key);
         match error {
             PublishError::Refused(Refused::NotLive(_)) => {
-                format!("{error} ({})", self.status().reason)
+                format!("{error} ({})", reason.unwrap_or_else(|| self.status().reason))
             }
             PublishError::Refused(Refused::Busy { retry_after }) => {
                 let cause = match idempotency_key.is_some_and(is_full) {

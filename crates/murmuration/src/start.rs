@@ -233,6 +233,7 @@ impl Node {
             bans: Mutex::default(),
             judge: Mutex::new(judge),
             first_uses: Mutex::default(),
+            grounds: Mutex::default(),
             timed: Timed::of(&options.data_dir),
             snapshot_store: Arc::new(snapshot_store),
             module_store,
@@ -268,6 +269,7 @@ impl Node {
         node.outdate_times();
         node.stock_module();
         node.until_stopped(backfill::keep(node.state.clone()));
+        node.until_stopped(backfill::keep_searching(node.state.clone()));
         node.until_stopped(founding::await_mark(node.state.clone()));
         node.until_stopped(handovers::keep(node.state.clone(), options.data_dir.clone()));
         node.until_stopped(way_back::keep(node.state.clone(), options.data_dir));

@@ -66,8 +66,7 @@ async fn report_paths(state: Arc<State>) {
 impl Node {
     /// From where others can dial this peer. A world needs one peer that all its players can dial.
     pub fn reach(&self) -> Reach {
-        let has_small_mtu = lock(&self.state.transport).has_small_mtu();
-        if has_small_mtu { Reach::SmallMtu } else { *lock(&self.state.reach) }
+        self.state.reach()
     }
 
     /// Starts the tasks, which end when the peer stops.

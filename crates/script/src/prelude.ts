@@ -232,7 +232,7 @@ export function $serve(exported: any, file: string): void {
   for (const name of [...Object.keys(moves), "start", "joined", "left", "migrate"]) requireEnding(name);
   checkFields();
   serve(play, Object.setPrototypeOf(Object.fromEntries(tables.map((it) => [it, true])), null));
-  say(Say.Manifest, JSON.stringify({ abi: 1, version, tables, topics, moves: game.moves, stored_by: game.storedBy }));
+  say(Say.Manifest, JSON.stringify({ abi: topics.length ? 2 : 1, version, tables, topics, moves: game.moves, stored_by: game.storedBy }));
 }
 
 // The rest makes the globals fit for rules.

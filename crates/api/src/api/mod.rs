@@ -34,6 +34,7 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
 use murmuration::Node;
+use tokio::runtime::Handle;
 
 use self::cursor_file::CursorFile;
 use self::error::ApiError;
@@ -43,7 +44,7 @@ use self::memory::Memory;
 use self::monitor::Monitor;
 use self::rules::Runner;
 pub use self::rules::Screen;
-use crate::server::{FAREWELL, Server, dialable};
+use crate::server::{FAREWELL, Server, answer_on, dialable};
 use crate::{Access, Addresses, data_dir};
 
 /// Whose session the API shows.
@@ -137,8 +138,9 @@ impl Api {
             _ = tokio::time::timeout(FAREWELL, api.sockets_closed()).await;
             stopped
         };
+        let router = self.router(extra, server.queries.runtime.clone());
         tokio::select! {
-            stopped = server.serve(self.router(extra), stop) => stopped,
+            stopped = server.serve(router, stop) => stopped,
             never = self.monitor.run(&self.node) => match never {},
         }
     }
@@ -148,16 +150,13 @@ impl Api {
         self.game.closed().await;
     }
 
-    fn router(self: &Arc<Self>, extra: Router) -> Router {
+    fn router(self: &Arc<Self>, extra: Router, queries: Handle) -> Router {
         const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
         Router::new()
             .route("/v1/status", get(status::status))
             .route("/v1/history", get(status::history))
             .route("/v1/stages", get(status::stages))
-            .route("/v1/events", post(publish::one).get(stream::events))
-            .route("/v1/batch", post(publish::batch))
-            .route("/v1/keys/{key}", get(publish::look_up))
-            .route("/v1/socket", get(socket::upgrade))
+            .route("/v1/events", get(stream::events))
             .route("/v1/cursors", get(cursors::list))
             .route(
                 "/v1/cursors/{name}",
@@ -165,7 +164,6 @@ impl Api {
             )
             .route("/v1/snapshot", get(snapshots::get))
             .route("/v1/snapshots/{position}", put(snapshots::put))
-            .route("/v1/moves", post(rules::play))
             .route("/v1/state", get(rules::state))
             .route("/v1/entries", get(rules::entries))
             .route("/v1/news", get(rules::news))
@@ -185,6 +183,13 @@ impl Api {
             .route("/v1/bans", post(owner::ban))
             .route("/v1/commands", post(owner::enact))
             .route("/metrics", get(metrics::metrics))
+            .route_layer(middleware::from_fn_with_state(queries, answer_on))
+            // These stay on the thread that closes keys, so that none is closed between a call's check and its queue.
+            .route("/v1/events", post(publish::one))
+            .route("/v1/batch", post(publish::batch))
+            .route("/v1/keys/{key}", get(publish::look_up))
+            .route("/v1/socket", get(socket::upgrade))
+            .route("/v1/moves", post(rules::play))
             .route("/healthz", get("ok\n"))
             .route("/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], OPENAPI)))
             .route("/", get(async || page::page()))

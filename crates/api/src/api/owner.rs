@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use murmuration::{
-    ChangeError, CommandError, OwnerKey, Rejected, Settings, SettingsChange, parse_voters,
+    ChangeError, Coded, CommandError, ErrorCode, OwnerKey, Settings, SettingsChange, parse_voters,
 };
 use serde::Deserialize;
 
@@ -107,20 +107,11 @@ pub(super) async fn enact(State(api): Shared, mut body: Upload) -> Result<Status
 
 impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
-        let status = match error {
-            CommandError::Rejected(
-                Rejected::Forged
-                | Rejected::BadSettings(_)
-                | Rejected::DatedAhead
-                | Rejected::CertifiedLater(_)
-                | Rejected::Barred(_)
-                | Rejected::LastVoter,
-            ) => StatusCode::BAD_REQUEST,
-            CommandError::Rejected(Rejected::NotLive) | CommandError::Stopped(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
-            CommandError::Rejected(_) => StatusCode::CONFLICT,
-            CommandError::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        let status = match error.code() {
+            ErrorCode::BadRequest => StatusCode::BAD_REQUEST,
+            ErrorCode::NotLive | ErrorCode::Stopped => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Unknown => StatusCode::GATEWAY_TIMEOUT,
+            _ => StatusCode::CONFLICT,
         };
         Self { status, problem: error.into() }
     }

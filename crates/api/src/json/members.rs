@@ -101,7 +101,7 @@ pub struct VotersReport {
     pub named: Vec<String>,
     /// How many times the owner has changed that.
     pub revision: u32,
-    /// Whether others vote on, because no more than half of the named can vote yet.
+    /// Whether others vote on, because too few of the named can vote yet.
     pub handing_over: bool,
     history: u64,
     period: u64,

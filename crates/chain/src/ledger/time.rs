@@ -35,13 +35,22 @@ impl Ledger {
         Extent::part(tempo.fraction, tempo.fraction)
     }
 
+    /// The tempo that peers act on. A snapshot's hash mostly leads only for the moment between two seats' reports. No
+    /// period adds early ends meanwhile, but those that are left can be used, and the paths are as short as before.
+    pub fn pace(&self) -> u8 {
+        let is_counting = self.snapshots.leader.is_some() && !self.is_in_debt();
+        if is_counting { self.wishes.least(&self.roster) } else { self.tempo.allowed }
+    }
+
+    fn is_in_debt(&self) -> bool {
+        self.shares.owed() > self.limits.capacity_per_round
+    }
+
     /// Sets the tempo after a round. A snapshot's hash that leads has a window in which to be contradicted, and
     /// debts have one in which to be paid, so those windows must not pass quickly.
     pub(super) fn review_tempo(&mut self) {
         let wished = self.wishes.least(&self.roster);
-        let must_wait = || {
-            self.snapshots.leader.is_some() || self.shares.owed() > self.limits.capacity_per_round
-        };
+        let must_wait = || self.snapshots.leader.is_some() || self.is_in_debt();
         self.tempo.allowed = if wished == 0 || must_wait() { 0 } else { wished };
     }
 }

@@ -4,6 +4,7 @@ mod account;
 mod batch;
 mod blob_offer;
 pub mod bls;
+pub mod bucket;
 mod cause;
 pub mod codec;
 mod contact;

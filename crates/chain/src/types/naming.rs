@@ -22,7 +22,7 @@ pub struct Voters {
     pub named: Vec<PeerId>,
     /// How many times the owner has changed that.
     pub revision: u32,
-    /// Whether others vote on, because no more than half of the named can vote yet.
+    /// Whether others vote on, because too few of the named can vote yet.
     pub is_handing_over: bool,
     /// The history that this is of.
     pub history: HistoryId,

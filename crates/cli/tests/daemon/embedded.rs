@@ -1,16 +1,21 @@
 //! The API of a peer that is inside a program, which here is the test.
 
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
+use murmuration::seam::{Seams, Timer};
 use murmuration::{Coded, ErrorCode, Node, Options, OwnerKey, Phase, WorldFile};
 use murmuration_api::{Access, Serving, serve};
+use murmuration_core::Time;
 use murmuration_game::{Cursor, JsonSession, Opening};
 use serde_json::{Value, json};
 
 use crate::harness::{Peer, Process, World, eventually};
+use crate::keys::{connect, request, response};
 use crate::rules::MARKET;
 
 fn start(world: &World, name: &str, through: Option<&Peer>) -> Node {
@@ -173,4 +178,60 @@ fn it_goes_on_at_its_address_once_the_session_has_repaired_the_peer() {
         api.try_call("GET /v1/state?path=land/2", &[], b"").filter(|it| it.status == 200)
     });
     assert_eq!(api.state("path=land/1").status, 404);
+}
+
+/// A timer that can keep the driver in its turn, and so in the core's lock, as a lack of processor time does.
+#[derive(Clone)]
+struct Brake {
+    start: Instant,
+    is_on: Arc<AtomicBool>,
+    has_caught: Arc<AtomicBool>,
+}
+
+impl Timer for Brake {
+    fn time_at(&self, instant: Instant) -> Time {
+        Time(0) + instant.duration_since(self.start)
+    }
+
+    fn instant_of(&self, time: Time) -> Instant {
+        let began = Instant::now();
+        while self.is_on.load(SeqCst) && began.elapsed() < Duration::from_secs(30) {
+            self.has_caught.store(true, SeqCst);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.is_on.fetch_and(!self.has_caught.load(SeqCst), SeqCst);
+        self.start + Duration::from_micros(time.0)
+    }
+}
+
+#[test]
+fn calls_are_read_and_refusals_explained_while_other_requests_wait_for_a_starved_core() {
+    let world = World::new();
+    let gone = world.found("gone").contact.parse().unwrap();
+    let mut options = Options::new(WorldFile::load(&world.path("world")).unwrap(), world.path("a"));
+    (options.listen, options.join) = ("127.0.0.1:0".parse().unwrap(), vec![gone]);
+    (options.search_lan, options.no_port_mapping) = (false, true);
+    let brake = Brake { start: Instant::now(), is_on: Arc::default(), has_caught: Arc::default() };
+    let seams = Seams { timer: Some(Box::new(brake.clone())), ..Seams::default() };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let node = runtime.block_on(Node::spawn_with(options, seams)).unwrap();
+    let serving = serve(&node, Access::default()).unwrap();
+    let api = client(&node, &serving);
+    let refusal = node.publish("move").wait().unwrap_err();
+    let explained = node.explain(&refusal, None);
+    assert!(explained.len() > refusal.to_string().len() + 10, "{explained}");
+
+    brake.is_on.store(true, SeqCst);
+    eventually("the driver is held", || brake.has_caught.load(SeqCst).then_some(()));
+    let waiting = ["GET /v1/status", "GET /v1/stages", "GET /v1/voters"].map(|line| {
+        let mut stream = connect(&api);
+        stream.write_all(&request(&api, line, b"", "")).unwrap();
+        stream
+    });
+    for _ in 0..3 {
+        assert_eq!(api.publish(&vec![0; 20_000]).status, 413);
+    }
+    assert_eq!(node.explain(&refusal, None), explained);
+    assert!(brake.is_on.swap(false, SeqCst), "a call waited for the core");
+    assert!(response(&waiting[0]).contains("joining"));
 }

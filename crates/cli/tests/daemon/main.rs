@@ -33,6 +33,7 @@ mod refusals;
 mod reopening;
 mod repairs;
 mod replay;
+mod returning;
 mod roots;
 mod rules;
 mod sleeping;

@@ -69,6 +69,29 @@ fn the_owner_moves_the_vote_to_another_server_and_sees_that_in_the_list() {
     assert_eq!(member(&a, &a)["role"], "follower");
 }
 
+#[test]
+fn the_vote_moves_and_no_turn_is_lost_whichever_server_is_killed_during_the_handover() {
+    let (world, mut rng) = (World::with_market("--friends"), fastrand::Rng::with_seed(1));
+    let mut peers = Vec::from(hosted(&world));
+    world.orders(&format!("world set --world world --data c --voters {}", id(&peers[1])));
+    for plot in 0..4 {
+        assert_eq!(peers[2].play(json!(["claim", plot]))["ok"], true);
+        std::thread::sleep(std::time::Duration::from_millis(rng.u64(..1000)));
+        let victim = rng.usize(..2);
+        let flags = format!("--listen {} --join {}", peers[victim].listen(), peers[2].contact);
+        drop(peers.remove(victim));
+        peers.insert(victim, world.start(["a", "b"][victim], &flags));
+    }
+    eventually("only the second server votes", || {
+        let voters = peers[2].get("/v1/members?only_voters=true").ok()["members"].take();
+        let is_it = |it: &Value| it["id"] == id(&peers[1]) && it["role"] == "seat";
+        matches!(&voters.as_array()?[..], [it] if is_it(it)).then_some(())
+    });
+    assert_eq!(peers[0].play(json!(["claim", 4]))["ok"], true);
+    peers[1..].iter().for_each(|it| it.reaches(&peers[0]));
+    assert_eq!(peers[1].state("path=land").ok()["value"].as_object().unwrap().len(), 5);
+}
+
 const SHELVES: &str = r#"
 import { Game } from "murmuration-peer";
 

@@ -177,19 +177,23 @@ fn bare_daemons_deal_each_chest_once_through_kills_and_a_replay_finds_the_same_l
     let mut peers = Vec::from(world.join_all(["1", "2"], &first).map(Peer::playing));
     peers.insert(0, first);
     let loot = |peer: &Peer| peer.state("path=loot").ok()["value"].as_array().unwrap().clone();
-    for chest in 0..6 {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for chest in 0..8 {
+        // After each mover has been killed at once, any dealer is killed at any time.
         let mover = chest % 3;
+        let (victim, ms) = if chest < 6 { (mover, 0) } else { (rng.usize(..3), rng.u64(..150)) };
         assert_eq!(peers[mover].play(json!(["open", chest]))["ok"], true);
         if chest >= 3 {
-            drop(peers.remove(mover));
+            std::thread::sleep(std::time::Duration::from_millis(ms));
+            drop(peers.remove(victim));
             let contact = format!("--join {}", peers[0].contact);
-            peers.insert(mover, world.start(&mover.to_string(), &contact).playing());
+            peers.insert(victim, world.start(&victim.to_string(), &contact).playing());
         }
         eventually("the chest opens", || (loot(&peers[mover]).len() > chest).then_some(()));
     }
     peers[1..].iter().for_each(|it| it.reaches(&peers[0]));
     let loot = loot(&peers[0]);
-    assert!(loot.iter().map(|it| it[0].as_u64().unwrap()).eq(0..6), "{loot:?}");
+    assert!(loot.iter().map(|it| it[0].as_u64().unwrap()).eq(0..8), "{loot:?}");
     let lines = world.succeeds("game replay --data 1");
     let lines = lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
     assert_eq!(

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_chain::params::WINDOW;
 use murmuration_chain::topics::Topics;
+use murmuration_chain::types::bucket::Bucket;
 use murmuration_chain::types::{PeerId, Round, Time, Validity};
 
-use super::bucket::Bucket;
 use super::store::{Entry, Name, Served};
 use crate::wire::{Frames, Object, Reply, WINDOW_BYTES, frame};
 
@@ -71,7 +71,7 @@ impl Guest {
             player: None,
             has_pass: false,
             frames: Frames::default(),
-            input: Bucket::new(now, INPUT_BYTES_PER_S, Duration::from_secs(2)),
+            input: Bucket::new(INPUT_BYTES_PER_S, Duration::from_secs(2)),
             drop_at: now + TIME_FOR_HELLO,
             next: None,
             newest: Round(0),

@@ -10,7 +10,6 @@
 //! | The processor | A rate of bytes and messages | 2,000 hellos a second, from those with the pass |
 //! | The member's time | An equal part | About 3,000 events a second |
 
-mod bucket;
 mod fairness;
 mod guest;
 mod interface;
@@ -29,10 +28,10 @@ use murmuration_chain::gate::Gate;
 use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{SignedHead, Topics};
+use murmuration_chain::types::bucket::Bucket;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{LedgerVersion, Refused, Time, World};
 
-use self::bucket::Bucket;
 pub use self::fairness::{source_of, who_yields};
 use self::guest::{Guest, Heads};
 pub use self::interface::{Found, Member, Output, Stats, Want};
@@ -138,9 +137,9 @@ impl Gateway {
             store: Store::default(),
             reading: Vec::new(),
             // A longer burst would queue in the modem, in front of the member's own votes.
-            uplink: Bucket::new(now, 0.0, Duration::from_millis(20)),
-            disk: Bucket::new(now, READ_BYTES_PER_S, second),
-            hellos: Bucket::new(now, HELLOS_PER_S, second),
+            uplink: Bucket::new(0.0, Duration::from_millis(20)),
+            disk: Bucket::new(READ_BYTES_PER_S, second),
+            hellos: Bucket::new(HELLOS_PER_S, second),
             stream_bytes_per_s: 0.0,
             beat_bytes: 0,
             publishers: [0; 2],

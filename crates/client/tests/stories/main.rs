@@ -6,6 +6,7 @@ mod games;
 mod hostile;
 mod known_issues;
 mod modules;
+mod namings;
 mod publishing;
 mod reading;
 mod recoveries;

@@ -159,7 +159,7 @@ impl House {
 
     fn tell_gateway(&mut self, now: Time, address: Address) {
         self.peer.want_signed_heads(now, self.gateway.stats().of_topics > 0);
-        self.peer.wait_for_slow_client(self.gateway.has_slow_client());
+        self.peer.note_clients(self.gateway.stats().connections, self.gateway.has_slow_client());
         self.peer.announce_gateway(address.to_string().into());
         let (status, histories) = (self.peer.status(now), self.peer.histories());
         let standing = Standing {
@@ -255,6 +255,11 @@ impl Town {
         peer.note_trust();
         events.extend(blocks(log).flat_map(|it| it.events()).cloned());
         self.run_until(|it| it.houses[0].peer.status(it.now).phase == Phase::Live);
+    }
+
+    /// Starts a house that serves no client again, as after a power cut.
+    pub fn restart(&mut self, index: usize) {
+        self.houses[index] = self.house(index, self.houses[index].log.clone(), false);
     }
 
     /// Has the first house go on alone.

@@ -19,7 +19,7 @@ use crate::types::{Contact, PeerId, Time};
 const MAX_CHILDREN: usize = 8;
 /// A child gives way to a peer whose [`claim`] is this much higher, as that of a line twice as fast is.
 const FASTER_STEPS: u8 = 4;
-/// A child that loses its place is fed for this many more rounds, in which it finds another parent.
+/// A child that loses its place is fed until it has heard of that, for this many rounds at most.
 pub(crate) const NOTICE_ROUNDS: u32 = 4;
 /// The stream's rate wavers by this factor, and that must not cost a child its place.
 const WAVERING: f64 = 1.07;

@@ -6,9 +6,9 @@
 //! peers that have a suspect in their own samples also link to it. A healthy world pays for neither.
 
 use crate::chain::ledger::Ledger;
-use crate::gossip::neighbours::{sample, sample_of_voters, votes};
 use crate::net::Net;
 use crate::net::links::MAX_GUESTS;
+use crate::net::neighbours::{sample, sample_of_voters, votes};
 use crate::params::{FULL_MESH, QUIET_BATCH};
 use crate::timeouts;
 use crate::types::{PeerId, Time};

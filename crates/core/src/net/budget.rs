@@ -14,16 +14,21 @@ use std::time::Duration;
 use self::cpu_lag::CpuLag;
 pub(crate) use self::cpu_lag::SLOW_SEAL;
 pub(crate) use self::interval::LONGEST_STRIDE;
-use self::interval::{Interval, Pace};
+use self::interval::{Interval, MOST_WANTED, Pace};
 use self::slack::Slack;
 pub(crate) use self::slack::unpack_delay;
 use crate::params::JOIN_US;
+use crate::types::stats::quantile;
 use crate::types::{Round, World};
 
 /// Shorter rounds count as this long, since a machine's waits do not shrink with them.
 const USUAL_ROUND: Duration = Duration::from_millis(100);
 /// A round passes a slow relay once, where it waits for about this many turns at processors.
 const RELAY_TURNS: f64 = 20.0;
+/// The world spares its starved voters once they are over one in so many. It has lost its fast proofs to them by then.
+const STARVED_ONE_IN: usize = 6;
+/// A peer takes itself to be starved alone only after so many rounds, since a world is not known to be slow at once.
+const ALONE_AFTER: u8 = 12;
 /// Few waits for the processor are longer than this many times their mean.
 const LONGEST_WAITS: u32 = 4;
 /// The pressure in a world that is behind although it skips all that it can. It cuts the busiest publishers.
@@ -43,6 +48,8 @@ pub(crate) struct Budget {
     /// How long it has run since a pause, while that is short.
     since_pause: Option<Duration>,
     interval: Interval,
+    /// In how many more of the last rounds it was short of time than not, since the world was last slow.
+    rounds_alone: u8,
 }
 
 impl Budget {
@@ -79,12 +86,26 @@ impl Budget {
         self.cpu_lag.note_alarm(late, apart);
     }
 
-    /// Sets the interval. Call this once a round, with the neighbours' `usual` [report](Self::report), the time that a
+    /// Sets the interval. Call this once a round, with the neighbouring `voters`' [reports](Self::report), the time that a
     /// slow relay needs for one message to all, the `bytes` of a round, and the most that one may hold.
-    pub fn review_interval(&mut self, usual: u8, relay: Duration, (bytes, most_bytes): (f64, f64)) {
+    pub fn review_interval(
+        &mut self,
+        voters: &[(u8, u8)],
+        relay: Duration,
+        (bytes, most_bytes): (f64, f64),
+    ) {
         let wait_rounds = self.cpu_lag.queue().div_duration_f64(self.round.max(USUAL_ROUND))
             + relay.div_duration_f64(self.round) / RELAY_TURNS;
-        self.interval.review(Pace { usual, wait_rounds, bytes, most_bytes });
+        self.rounds_alone = match (self.is_world_slow(), self.is_short_of_time()) {
+            (true, _) => 0,
+            (false, true) => (self.rounds_alone + 1).min(2 * ALONE_AFTER),
+            (false, false) => self.rounds_alone.saturating_sub(1),
+        };
+        let usual = quantile(voters.iter().map(|it| it.1), 0.5).unwrap_or(0);
+        let is_starved =
+            |it: &&(u8, u8)| unpack_delay(it.0) > self.round / 2 && it.1 >= MOST_WANTED;
+        let many_starve = STARVED_ONE_IN * voters.iter().filter(is_starved).count() > voters.len();
+        self.interval.review(Pace { usual, many_starve, wait_rounds, bytes, most_bytes });
     }
 
     /// How many newcomers the world may let in each second.
@@ -165,7 +186,17 @@ impl Budget {
         self.cpu_lag.is_felt()
     }
 
-    /// Whether it is not, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).
+    /// Whether it is, in a world that has time. It then sends its own parcels before it does anything else.
+    pub fn is_starved_alone(&self) -> bool {
+        self.is_short_of_time() && self.rounds_alone >= ALONE_AFTER
+    }
+
+    /// What to allow for a parcel's way to the hubs, beyond its path. One that goes first escapes its peer's turns.
+    pub fn way_out(&self) -> Duration {
+        if self.is_starved_alone() { self.slack() } else { self.turns(2).max(self.slack()) }
+    }
+
+    /// Whether it is not short of time, and its hops are no later than half-busy machines make nearly every peer's (journal 6200).
     pub fn has_time_to_spare(&self) -> bool {
         !self.is_short_of_time() && !self.slack.is_large(self.round)
     }
@@ -197,5 +228,40 @@ impl Budget {
     /// What its heartbeats say: its delay, and how many rounds it would skip.
     pub fn report(&self) -> (u8, u8) {
         (self.slack.packed_delay(), self.interval.wanted())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::rng::Rng;
+
+    /// The mean stride of the idle peers among 200, of which so many give this report. Each hears 26 others.
+    fn stride_beside(seed: u64, others: usize, report: (u8, u8)) -> f64 {
+        let mut rng = Rng::with_seed(seed);
+        let idle = |_| {
+            let neighbours = Vec::from_iter((0..26).map(|_| rng.usize(..200)));
+            (Budget::new(USUAL_ROUND), neighbours)
+        };
+        let mut peers = Vec::from_iter((others..200).map(idle));
+        for _ in 0..30 {
+            let mut reports = Vec::from_iter(peers.iter().map(|it| it.0.report()));
+            reports.resize(200, report);
+            for (budget, neighbours) in &mut peers {
+                let heard = Vec::from_iter(neighbours.iter().map(|&it| reports[it]));
+                budget.review_interval(&heard, Duration::ZERO, (30e3, 250e3));
+            }
+        }
+        peers.iter().map(|it| it.0.interval.mean_stride()).sum::<f64>() / peers.len() as f64
+    }
+
+    #[test]
+    fn a_world_skips_rounds_for_a_starved_quarter_but_not_for_a_tenth_of_liars_or_for_jittery_paths()
+     {
+        for seed in 0..20 {
+            assert!(stride_beside(seed, 50, (u8::MAX, MOST_WANTED)) > 3.5, "{seed}");
+            assert!(stride_beside(seed, 20, (u8::MAX, u8::MAX)) < 1.2, "{seed}");
+            assert_eq!(stride_beside(seed, 80, (u8::MAX, 0)), 1.0, "{seed}");
+        }
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod clock;
 pub(crate) mod hubs;
 pub(crate) mod link;
 pub(crate) mod links;
+pub(crate) mod neighbours;
 pub(crate) mod pacer;
 pub(crate) mod poll;
 pub(crate) mod probe;

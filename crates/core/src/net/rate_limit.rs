@@ -3,11 +3,11 @@
 //! What a peer asks for is charged whether it is sent or not. One that keeps asking for more than
 //! its rate limit therefore gets nothing at all, and a few of them cannot take a rate limit each.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::net::links::Net;
 use crate::params::GIVEN_SHARE;
+use crate::types::bucket::Buckets;
 use crate::types::{PeerId, Time};
 
 /// No rate limit is more than this share of the uplink, however a flood swells the stream.
@@ -17,8 +17,6 @@ const LEAST_BYTES_PER_S: f64 = 100e3;
 /// How much of its rate limit a peer may use in advance, and how long the greediest has to pause.
 const BURST: Duration = Duration::from_secs(1);
 const MOST_DEBT: Duration = Duration::from_secs(3);
-/// Paid debts are dropped before a table has grown to twice its unpaid ones, and this many more.
-const SPARE_DEBTS: usize = 256;
 
 pub(crate) struct RateLimits {
     /// For the parcels that it asks for. A listener may need the whole stream from one source.
@@ -50,35 +48,28 @@ pub(crate) struct RateLimit {
     debts: Debts,
 }
 
-/// When each peer's rate limit will have covered what it asked for.
-#[derive(Default)]
-pub(crate) struct Debts {
-    paid_at: BTreeMap<PeerId, Time>,
-    /// How many were left at the last review.
-    unpaid: usize,
+/// How much of its time each peer has left, in microseconds. A rate can thus change with no change to what is owed.
+pub(crate) struct Debts(Buckets<PeerId>);
+
+impl Default for Debts {
+    fn default() -> Self {
+        Self(Buckets::new(1e6, BURST))
+    }
 }
 
 impl Debts {
     /// Charges a peer for something that it may have once in each `cost`, and says whether it may now.
     pub fn covers(&mut self, now: Time, peer: PeerId, cost: Duration) -> bool {
-        // Keys cost nothing, and a peer that has no ledger or has stopped does no upkeep.
-        if self.paid_at.len() >= 2 * self.unpaid + SPARE_DEBTS {
-            self.review(now);
-        }
-        let paid_at = self.paid_at.entry(peer).or_insert(now);
-        let debt = paid_at.since(now);
-        *paid_at = now + (debt + cost).min(MOST_DEBT);
-        debt <= BURST && cost <= MOST_DEBT
+        let bucket = self.0.of(now, peer);
+        let is_within = bucket.tokens(now) >= 0.0 && cost <= MOST_DEBT;
+        bucket.spend(cost.min(MOST_DEBT).as_micros() as usize);
+        bucket.cap_debt(MOST_DEBT - BURST);
+        is_within
     }
 
     /// Whether a peer has used up its rate limit.
     pub fn is_over(&self, now: Time, peer: PeerId) -> bool {
-        self.paid_at.get(&peer).is_some_and(|paid_at| paid_at.since(now) > BURST)
-    }
-
-    fn review(&mut self, now: Time) {
-        self.paid_at.retain(|_, &mut paid_at| paid_at > now);
-        self.unpaid = self.paid_at.len();
+        self.0.tokens(now, &peer) < 0.0
     }
 }
 
@@ -113,12 +104,12 @@ impl RateLimits {
         ] {
             rate_limit.bytes_per_s = (rate_limit.streams * stream_bytes_per_s)
                 .min(MOST_SHARE * net.uplink.bytes_per_s());
-            rate_limit.debts.review(net.now);
+            rate_limit.debts.0.sweep(net.now);
         }
         for debts in
             [&mut self.replies, &mut self.heartbeats, &mut self.forgeries, &mut self.stragglers]
         {
-            debts.review(net.now);
+            debts.0.sweep(net.now);
         }
     }
 
@@ -139,10 +130,8 @@ impl RateLimit {
 
     /// Takes `bytes` off what a peer owes. It earns no credit by that.
     pub fn refund(&mut self, now: Time, peer: PeerId, bytes: usize) {
-        let cost = self.cost(bytes);
-        if let Some(paid_at) = self.debts.paid_at.get_mut(&peer) {
-            *paid_at = now + paid_at.since(now).saturating_sub(cost);
-        }
+        let micros = self.cost(bytes).as_nanos().div_ceil(1000);
+        self.debts.0.of(now, peer).refund(micros as usize);
     }
 
     fn cost(&self, bytes: usize) -> Duration {

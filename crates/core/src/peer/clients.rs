@@ -38,9 +38,10 @@ impl Peer {
         self.heads.want(is_wanted);
     }
 
-    /// Says whether one of this peer's clients cannot keep up. No round ends early meanwhile.
-    pub fn wait_for_slow_client(&mut self, has_one: bool) {
-        self.cx.has_slow_client = has_one;
+    /// Says how many clients this peer has, and whether one of them cannot keep up. Fewer rounds end early while it has
+    /// any, and none while one is slow.
+    pub fn note_clients(&mut self, count: usize, has_slow_one: bool) {
+        (self.cx.has_clients, self.cx.has_slow_client) = (count > 0, has_slow_one);
     }
 
     pub(super) fn sign_heads(&mut self) {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::Peer;
 use crate::net::link::LinkId;
+use crate::types::Round;
 use crate::types::codec::pack;
-use crate::types::{LedgerVersion, Round};
 use crate::wire::{Frame, Message};
 
 /// A gateway is forgotten once it has missed three announcements.
@@ -16,8 +16,8 @@ const REMEMBERED: Duration = Duration::from_secs(7);
 impl Peer {
     /// Tells its links where this peer serves clients. Call it every 2 s. The core does not read the address.
     pub fn announce_gateway(&mut self, address: Bytes) {
-        self.cx.serves_clients = true;
-        if self.ledger().is_some_and(|it| it.version() >= LedgerVersion::V1) {
+        self.cx.is_gateway = true;
+        if self.ledger().is_some() {
             let (net, frame) = (&mut self.cx.net, Frame::Message(Message::Gateway(address)));
             let alive = Vec::from_iter(net.links().filter(|it| it.1.alive).map(|it| it.0));
             alive.into_iter().for_each(|link| _ = net.post(link, &frame));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Peer;
 use crate::store::record::Record;
-use crate::types::Position;
+use crate::types::{Phase, Position};
 
 /// About so many members of any world fetch all the history that they have skipped...
 const KEEPERS: u64 = 32;
@@ -43,15 +43,29 @@ impl Peer {
         self.backfill.take()
     }
 
-    pub(super) fn advance_backfill(&mut self) {
-        let is_free = !self.catchup.is_busy() && !self.snapshots.is_fetching();
-        if let Some(replica) = self.replica.as_ref().filter(|it| it.fell_behind().is_none())
-            && is_free
+    /// Has it search once more for positions that it did not find, beside any first search, and gives the next stretch
+    /// as [`take_past`](Self::take_past) does. It waits only seconds for silent peers, and finds nothing if it is stuck
+    /// itself. This has no outputs.
+    pub fn seek_past_again(&mut self, positions: Option<Range<Position>>) -> Option<Vec<Record>> {
+        self.later_backfill.want(positions);
+        let is_stuck = self.end.is_some()
+            || (!self.may_backfill() && self.phase(self.cx.net.now).0 == Phase::Holding);
+        self.later_backfill.take().or(is_stuck.then(Vec::new))
+    }
+
+    fn may_backfill(&self) -> bool {
+        self.replica.as_ref().is_some_and(|it| it.fell_behind().is_none())
+            && !self.catchup.is_busy()
+            && !self.snapshots.is_fetching()
             // Joining goes first, unless the world holds.
             && (self.membership.has_been_live() || self.cx.is_stalled())
-        {
+    }
+
+    pub(super) fn advance_backfill(&mut self) {
+        let Some(replica) = self.replica.as_ref().filter(|_| self.may_backfill()) else { return };
+        for backfill in [&mut self.backfill, &mut self.later_backfill] {
             let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
-            self.backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
+            backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
         }
     }
 }

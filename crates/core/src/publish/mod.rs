@@ -7,3 +7,4 @@ pub(crate) mod publisher;
 pub(crate) mod stamping;
 pub(crate) mod strain;
 pub(crate) mod tempo;
+mod tenders;

@@ -9,22 +9,22 @@ use crate::chain::client_event::{ClientEvent, Void};
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::council::fence::Fence;
+use crate::council::round::OpenRound;
 use crate::gossip::push::Stream;
+use crate::gossip::spread::Spread;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
-use crate::order::round::OpenRound;
 use crate::params;
 use crate::publish::admission::Admission;
 use crate::publish::client_shares::ClientShares;
 use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
 use crate::publish::tempo::{self, Tempo};
+use crate::publish::tenders::{self, Bidder, Placer, TENDER_ROOM};
 use crate::replica::Replica;
-use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
-use crate::types::stats::quantile;
 use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
@@ -40,6 +40,9 @@ const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
 const CLOCK_JUMP_ROUNDS: u32 = 4;
 /// A call that comes this long after the last will seldom have company in its round.
 const SELDOM_ROUNDS: f64 = 1.5;
+/// Calls that have gathered go this many rounds before the last moment, where no path takes longer than the second
+/// number. On longer paths a fast proof waits for its far backers, and gains nothing by that (journal 7100).
+const GATHERED_ROUNDS: (f64, f64) = (0.25, 0.8);
 /// A client that is over its share is told to wait this long.
 const CLIENT_RETRY_ROUNDS: u32 = 4;
 
@@ -48,6 +51,8 @@ pub(crate) struct Publishing {
     admission: Admission,
     clients: ClientShares,
     tempo: Tempo,
+    pub bidder: Bidder,
+    pub placer: Placer,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -56,6 +61,8 @@ pub(crate) struct Publishing {
     called: Time,
     /// The hubs have failed, and what they were given has yet to be stamped again.
     must_rescue: bool,
+    /// It has [gone first](Self::goes_first), and the rest of that tick has yet to be done.
+    went_first: bool,
 }
 
 /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
@@ -70,6 +77,10 @@ fn head_start(net: &Net, spread: &Spread) -> Duration {
     if spread.gossip().ingress.is_in_use() { net.budget.head_start() } else { Duration::ZERO }
 }
 
+fn signs_first(net: &Net, spread: &Spread) -> bool {
+    net.budget.is_starved_alone() && spread.gossip().ingress.is_in_use()
+}
+
 impl Publishing {
     pub fn new(cx: &Context) -> Self {
         Self {
@@ -77,11 +88,26 @@ impl Publishing {
             admission: Admission::new(&cx.world),
             clients: ClientShares::default(),
             tempo: Tempo::default(),
+            bidder: Bidder::default(),
+            placer: Placer::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
             called: Time(0),
             must_rescue: false,
+            went_first: false,
         }
+    }
+
+    /// Whether to publish in a step of its own before the tick. Outputs leave only when a step ends, and a starved
+    /// peer's tick can take rounds, for which each parcel would have to be stamped ahead (journal 7201).
+    pub fn goes_first(&mut self, cx: &Context, spread: &Spread) -> bool {
+        let has_work = self.publisher.waits_for().is_some() || self.publisher.has_calls();
+        has_work && signs_first(&cx.net, spread) && !std::mem::replace(&mut self.went_first, true)
+    }
+
+    /// Whether it has done so for this tick.
+    pub fn take_early_turn(&mut self) -> bool {
+        std::mem::take(&mut self.went_first)
     }
 
     pub fn admission(&self) -> &Admission {
@@ -286,6 +312,13 @@ impl Publishing {
         (fence, links): (&Fence, &Neighbourhood),
     ) {
         self.look_for_resume(cx, replica);
+        // A guest that is not well, or has yet to hear of the tempo, signs plain parcels unannounced.
+        let current = replica.clock().read(cx.net.now).0;
+        if replica.lone_voter(cx) != Some(cx.me) || !tempo::is_calm(cx, replica, current) {
+            replica.be_patient(cx, timeouts::LONE_PATIENCE);
+        }
+        self.placer.place(cx, replica, spread);
+        self.bidder.repeat(cx, replica, spread);
         let may_publish = fence.may_publish(replica.ledger().head);
         let mut expiry = self.call_expiry(cx, spread, replica.ledger().head);
         self.publisher.expire(&mut cx.net, expiry);
@@ -323,8 +356,8 @@ impl Publishing {
         let most_bytes = f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64;
         let bytes = spread.gossip().bytes_per_s().all * net.round.as_secs_f64();
         let voters = net.witnesses().filter(|link| link.alive);
-        let usual = quantile(voters.map(|link| link.heartbeat.skips), 0.5).unwrap_or(0);
-        net.budget.review_interval(usual, net.relay_delay, (bytes, most_bytes));
+        let reports = Vec::from_iter(voters.map(|it| (it.heartbeat.delay, it.heartbeat.skips)));
+        net.budget.review_interval(&reports, net.relay_delay, (bytes, most_bytes));
     }
 
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
@@ -377,7 +410,14 @@ impl Publishing {
         let net = &mut cx.net;
         let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
-        let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
+        // A starved peer's readings of the others' clocks are noisy, which is no sign that its own lags.
+        let is_first = signs_first(net, spread);
+        let doubt = replica.clock().uncertainty(net.now) * u32::from(!is_first);
+        let lead = sending + ingress.lead() + doubt;
+        let by_next_turn = replica.clock().read(net.now + lead + net.budget.turns(2)).0;
+        if is_first && self.publisher.waits_for().is_some_and(|it| it < by_next_turn) {
+            self.publisher.hurry();
+        }
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
         let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
         let far_lead = lead + cx.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);
@@ -395,10 +435,33 @@ impl Publishing {
         }
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
-        let haste =
-            tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped));
+        let voter = tenders::voter(cx, replica);
+        let (fits, placed) =
+            (voter.is_some() && self.publisher.fits(TENDER_ROOM), self.bidder.last_placed());
+        if let Some(voter) = voter.filter(|_| !fits) {
+            self.bidder.ask_for_patience(cx, spread, voter);
+        }
+        let is_plain = voter.is_none() || self.bidder.has_patient_voter(cx.net.now);
+        let tender_to = match placed {
+            Some(round) if is_plain => {
+                self.publisher.stamp_from(round);
+                None
+            }
+            _ if fits && !is_plain && !self.bidder.is_unanswered() => voter,
+            _ => return,
+        };
+        let haste = if tender_to.is_some() || (may_name_end && replica.votes_at_once(cx)) {
+            let haste = tempo::direct_haste(cx, replica, self.stamped);
+            if !haste.is_due {
+                cx.ticks.by(self.stamped + tempo::DIRECT_PAUSE);
+            }
+            Some(haste)
+        } else {
+            tempo::haste(cx, replica, (lead, may_name_end), (spread.gossip(), bytes, self.stamped))
+        };
+        let later = if tender_to.is_some() { params::TENDERED - 1 } else { 0 };
         let (clock, grace) = haste.map_or((clock, grace), |it| (it.clock, it.grace));
-        if haste.is_some_and(|it| it.is_due) {
+        if haste.is_some_and(|it| it.is_due) || self.has_gathered(cx, replica, spread, lead) {
             self.publisher.hurry();
         }
         let net = &cx.net;
@@ -412,7 +475,8 @@ impl Publishing {
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
-            && let end = haste.and_then(|it| it.end_of(cx, replica, round))
+            && (later == 0 || replica.may_tender(cx, round))
+            && let end = haste.filter(|_| may_name_end).and_then(|it| it.end_of(cx, replica, round))
             && let period = replica.clock().period_of(round)
             && let (ledger, _, window) = replica.split()
             && let Some(open) = window.open_mut(round)
@@ -433,13 +497,44 @@ impl Publishing {
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
             let room = (slot, allowance, for_repeats);
-            for parcel in self.publisher.stamp((net.now, ledger), room, (stamp, end)) {
-                open.pool.insert(net, parcel.clone(), None);
+            let parcels = self.publisher.stamp((net.now, ledger), room, (stamp, end, later));
+            for parcel in parcels.iter().filter(|it| it.header.round == round) {
                 self.admission.stamped.add(period, parcel.bytes.len());
+            }
+            if let Some(voter) = tender_to {
+                return self.bidder.tender(cx, (spread, voter), &parcels);
+            }
+            let is_hasty = !parcels.is_empty() && haste.is_some_and(|it| it.is_direct);
+            for parcel in parcels {
+                open.pool.insert(net, parcel.clone(), None);
                 spread.publish(ledger, parcel);
             }
-            replica.plan_ends(cx);
+            if is_hasty {
+                replica.note_hasty_parcel(cx, round);
+            } else {
+                replica.plan_ends(cx);
+            }
         }
+    }
+
+    /// Whether what waits, and needs this `lead`, should go ahead of its round's last calls. A fast proof waits until
+    /// most seats have the last parcel, and that queues at each hop of the trees behind all that were signed with it.
+    fn has_gathered(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        spread: &Spread,
+        lead: Duration,
+    ) -> bool {
+        let (net, ahead) = (&cx.net, cx.net.round.mul_f64(GATHERED_ROUNDS.0));
+        let left = |round| replica.clock().end_of(round).since(net.now + lead);
+        let is_due = |left| left <= ahead && left + self.publisher.longest_wait(net.now) > ahead;
+        // A slow world has no time for another signature, and a throttle may allow only one parcel.
+        spread.gossip().ingress.is_in_use()
+            && cx.timing.longest_path < net.round.mul_f64(GATHERED_ROUNDS.1)
+            && !(net.budget.is_sluggish() || net.budget.is_crowded())
+            && !spread.flood_guard().is_throttled(replica.ledger())
+            && self.publisher.waits_for().map(left).is_some_and(is_due)
     }
 
     /// What waits for the end of its round must not wait for a regular tick as well.

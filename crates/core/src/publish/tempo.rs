@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use crate::chain::change::{Change, End};
-use crate::chain::ledger::Ledger;
 use crate::chain::tempo::FASTEST;
 use crate::context::Context;
 use crate::council::exchange::takes_turns;
@@ -32,7 +31,7 @@ const PROCESSOR_SHARE: f64 = 0.4;
 const SEAT_COST: Duration = Duration::from_micros(160);
 /// Beyond this part of a period, a path leaves no time for an early end.
 const LONGEST_PATH: f64 = 0.6;
-/// A peer that serves clients, or whose world signs heads for them, asks for no more than this, since a browser checks each round's proof.
+/// A peer that has clients, or whose world signs heads for them, asks for no more than this, since a browser checks each round's proof.
 const FASTEST_FOR_CLIENTS: u8 = 3;
 /// No round ends early while this many are open and over, so that most of the window is left for a stall.
 const MOST_UNSEALED: u64 = WINDOW / 4;
@@ -42,6 +41,8 @@ const MOST_EARLY: u64 = MOST_UNSEALED + 4;
 const MOST_LAG: u64 = FASTEST as u64 + 1 + params::QUIET_BATCH;
 /// What waits for a round's end is signed this long before it, or as long after if the timer is late.
 const GRACE: Duration = Duration::from_millis(2);
+/// Where a lone voter sees to the rounds, a publisher signs no more often than this.
+pub(super) const DIRECT_PAUSE: Duration = Duration::from_millis(4);
 /// The pause before a faster tempo is asked for doubles with each fall, up to this many times.
 const MOST_DOUBLINGS: u32 = 7;
 
@@ -71,7 +72,7 @@ impl Tempo {
             (_, true) => said / 2,
             _ => FASTEST,
         };
-        let [sure, borne] = [1.0, LENIENCE].map(|it| affordable(cx, ledger, it).min(most));
+        let [sure, borne] = [1.0, LENIENCE].map(|it| affordable(cx, replica, it).min(most));
         let (least, since) = self.could.unwrap_or((sure, net.now));
         self.could = (sure > said).then_some((least.min(sure), since));
         let pause = net.duration(timeouts::RAISE_TEMPO) * (1 << self.falls);
@@ -107,9 +108,13 @@ fn is_rushed(cx: &Context, replica: &Replica) -> bool {
 }
 
 /// The tempo that this peer's paths, line and processor can afford, if it is `lenient` by some factor.
-fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
+fn affordable(cx: &Context, replica: &Replica, lenient: f64) -> u8 {
+    let ledger = replica.ledger();
     let (net, seats) = (&cx.net, ledger.term(ledger.head + 1).council.len());
-    let has_clients = cx.serves_clients || ledger.head < ledger.topics.signed_until;
+    // A gateway that is alone may have its first client at any time.
+    let has_clients = cx.has_clients
+        || (cx.is_gateway && net.neighbours.is_empty())
+        || ledger.head < ledger.topics.signed_until;
     // More rounds make a longer history, and a member that is alone cannot measure the line that will have to serve it.
     let is_alone = net.neighbours.is_empty() && !has_clients;
     if is_alone
@@ -132,14 +137,21 @@ fn affordable(cx: &Context, ledger: &Ledger, lenient: f64) -> u8 {
     let has_help = 3 * net.witnesses().filter(is_faster).count() > 2 * net.witnesses().count();
     let is_seated = ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some();
     let own = rounds_on_line(net, seats);
-    let by_line = if !is_seated || (has_help && own < 3.0) { rounds_on_line(net, 2) } else { own };
+    let by_line = if replica.only_voter(cx) == Some(cx.me) {
+        // It sends each guest every parcel and every proof.
+        rounds_on_line(net, ledger.members())
+    } else if !is_seated || (has_help && own < 3.0) {
+        rounds_on_line(net, 2)
+    } else {
+        own
+    };
     let most = if has_clients { FASTEST_FOR_CLIENTS } else { FASTEST };
     (by_processor.min(by_line * lenient) as u8).saturating_sub(1).min(most)
 }
 
 /// Whether every member and guest is heard and level, and the world keeps up. Otherwise rounds take whole periods,
 /// so that joining, catching up and every fault have the time that they are reckoned with.
-fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
+pub(super) fn is_calm(cx: &Context, replica: &Replica, round: Round) -> bool {
     let (net, head, window) = (&cx.net, replica.ledger().head, replica.window());
     let is_level = |link: &Link| link.heartbeat.head + MOST_LAG >= head;
     let is_well = |link: &Link| link.alive && link.heartbeat.flags.serving && is_level(link);
@@ -166,6 +178,15 @@ pub(super) struct Haste {
     pub is_due: bool,
     /// How long it takes to leave the uplink.
     lead: Duration,
+    /// A lone voter will see to its round, so nobody needs time to hear of its end.
+    pub is_direct: bool,
+}
+
+/// The haste of a [tender](super::tenders), or of a lone voter's own parcel. The last parcel was `signed` then.
+pub(super) fn direct_haste(cx: &Context, replica: &Replica, signed: Time) -> Haste {
+    let is_due = cx.net.now >= signed + DIRECT_PAUSE;
+    let clock = replica.clock().read(cx.net.now);
+    Haste { clock, grace: 0, is_due, lead: Duration::ZERO, is_direct: true }
 }
 
 /// The haste of what takes `lead` to leave, and may have been told to name no end. The last parcel was `signed` then.
@@ -176,7 +197,7 @@ pub(super) fn haste(
     (gossip, bytes, signed): (&Gossip, usize, Time),
 ) -> Option<Haste> {
     let (net, clock, window) = (&cx.net, replica.clock(), replica.window());
-    let (allowed, path) = (replica.ledger().tempo.allowed, cx.timing.longest_path);
+    let (allowed, path) = (replica.ledger().pace(), cx.timing.longest_path);
     let (interval, current) = (net.round / (u32::from(allowed) + 1), clock.read(net.now).0);
     let is_unnamed = |round| window.open(round).is_some_and(|it| !it.has_substance());
     // Seats wait for no copy that has to be asked for.
@@ -193,13 +214,13 @@ pub(super) fn haste(
         // An end may be on its way here, and each round after that may last only a path's time.
         let ahead = lead.div_duration_f64(path.max(interval)).ceil() as u64;
         let round = (current + ahead).max(round + u64::from(is_unnamed(current)));
-        Some(Haste { clock: (round, fraction), grace: 0, is_due: true, lead })
+        Some(Haste { clock: (round, fraction), grace: 0, is_due: true, lead, is_direct: false })
     } else {
         let (then, grace) = clock.read(clock.end_of(round - 1) + GRACE);
         let grace = if then == round && window.open(round - 1).is_some() { grace } else { 0 };
         // What goes well before the round's end is the surer to arrive in time.
         let is_due = is_unnamed(round) || is_paced || clock.end_of(round) <= net.now + GRACE;
-        Some(Haste { clock: (round, fraction), grace, is_due, lead })
+        Some(Haste { clock: (round, fraction), grace, is_due, lead, is_direct: false })
     }
 }
 
@@ -208,13 +229,17 @@ impl Haste {
     /// seats wait for it as long as they would with no tempo.
     pub fn end_of(self, cx: &Context, replica: &Replica, round: Round) -> Option<End> {
         let (net, clock, open) = (&cx.net, replica.clock(), replica.window().open(round)?);
-        let (mut end, heard) = (clock.end_of(round), net.now + self.lead + cx.timing.longest_path);
+        let path = if self.is_direct { Duration::ZERO } else { cx.timing.longest_path };
+        let (mut end, heard) = (clock.end_of(round), net.now + self.lead + path);
         // Another publisher may have named a late end, since it misjudges its paths.
         if is_calm(cx, replica, round) {
             // The ends that are left share the rest of the period evenly.
             let last = replica.last_busy_end(round);
-            let rest = end.since(last).min(net.round) / (u32::from(open.credit) + 1);
-            end = end.min(heard.max(last + rest));
+            let rest = clock.end_of_period(round).since(last).min(net.round)
+                / (u32::from(open.credit) + 1);
+            // The voter paces the rounds that tenders end.
+            let is_tender = self.is_direct && replica.lone_voter(cx) != Some(cx.me);
+            end = end.min(if is_tender { heard } else { heard.max(last + rest) });
         }
         Some(clock.name(end))
     }
@@ -223,5 +248,5 @@ impl Haste {
 /// When to sign what waits for the `end` of its round.
 pub(super) fn signing_time(cx: &Context, replica: &Replica, end: Time) -> Time {
     let early = Time(end.0.saturating_sub(GRACE.as_micros() as u64));
-    if replica.ledger().tempo.allowed > 0 && early > cx.net.now { early } else { end }
+    if replica.ledger().pace() > 0 && early > cx.net.now { early } else { end }
 }

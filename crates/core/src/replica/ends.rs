@@ -6,8 +6,8 @@ use super::Replica;
 use crate::chain::parcel::Parcel;
 use crate::chain::tempo::{end_in, end_of};
 use crate::context::Context;
-use crate::order::round::OpenRound;
-use crate::order::window::batch_of;
+use crate::council::round::OpenRound;
+use crate::council::window::batch_of;
 use crate::types::{Round, Time};
 
 /// The sealed set of a round, or else the parcels that it would have if it were sealed now.
@@ -25,7 +25,7 @@ impl Replica {
     pub fn plan_ends(&mut self, cx: &Context) {
         let (ledger, mut cuts) = (&self.ledger, Vec::new());
         let mut tempo = ledger.tempo;
-        let (is_brisk, has_credit) = (tempo.allowed > 0, tempo.credit() > 0);
+        let (is_brisk, has_credit) = (ledger.pace() > 0, tempo.credit() > 0);
         if tempo == Default::default() {
             return;
         }
@@ -53,6 +53,7 @@ impl Replica {
         for open in self.window.touched_mut().filter(|it| it.round >= current && is_untouched(it)) {
             open.ended = None;
         }
+        self.plan_lone_votes(cx);
     }
 
     /// When the last round with parcels before this one ends or ended.

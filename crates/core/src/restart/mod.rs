@@ -157,9 +157,17 @@ impl Restart {
         self.vote_count.on_synced();
     }
 
-    /// Looks for this run's nonce in a block, without which a seat could have voted through `last`.
-    pub fn on_block(&mut self, cx: &mut Context, block: &Block, last: Round) {
-        if let Some(note) = self.fence.on_block(block, last, cx.me) {
+    /// Looks for this run's nonce in a block, before which the peer `was_listed` or not, and a seat could have voted through `last`.
+    pub fn on_block(
+        &mut self,
+        cx: &mut Context,
+        (ledger, block): (&Ledger, &Block),
+        (was_listed, last): (bool, Round),
+    ) {
+        // An older join may begin with the next round too, and an earlier run may have seen that.
+        let has_returned = !was_listed
+            && ledger.roster.find(cx.me).is_some_and(|(_, it)| it.since == block.round() + 1);
+        if let Some(note) = self.fence.on_block(block, (last, has_returned), cx.me) {
             cx.append(note.into());
         }
     }

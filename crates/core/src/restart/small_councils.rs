@@ -39,7 +39,7 @@ impl Restart {
         let (council, round) = ledger.small_councils.owed_by(cx.me)?;
         // With that round on its disk, no crash takes it back to before what it signs.
         let is_due = round <= cx.log.delivered().0
-            && self.fence.may_publish(ledger.head)
+            && self.fence.is_passed(ledger.head)
             && ledger.roster.find(cx.me).is_some()
             && is_running;
         let sign = || Abdication::sign(&ledger.world, &cx.identity, council, round);

@@ -15,7 +15,7 @@ use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::bootstrap::Bootstrap;
 use crate::sync::rule::{Grounds, Rule};
-use crate::types::{Contact, LedgerVersion, PeerId, Round, Time};
+use crate::types::{Contact, PeerId, Round, Time};
 use crate::wire::{MarkAnswer, MarkQuestion, Message};
 
 /// The pause between questions doubles from the first to the second. Guesses.
@@ -95,9 +95,9 @@ impl Audit {
         (self.since, self.is_noted) = (is_open.then_some(head), is_open);
     }
 
-    /// Logs the start and the end of an audit. A release that lacks ledger version 2 could not read that.
-    pub fn log(&mut self, cx: &mut Context, own: &Ledger) {
-        if self.is_noted != self.is_open() && own.version() >= LedgerVersion::V2 {
+    /// Logs the start and the end of an audit.
+    pub fn log(&mut self, cx: &mut Context) {
+        if self.is_noted != self.is_open() {
             self.is_noted = self.is_open();
             cx.append(NoteKind::Unaudited(self.is_noted).into());
         }

@@ -4,7 +4,7 @@
 //! to the next, and hands that over only if it ends in the right one. That needs nobody's word. Proofs are checked
 //! too, since the peer will serve them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +12,14 @@ use std::time::Duration;
 use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS};
 use crate::chain::proof::Unproved;
 use crate::context::Context;
-use crate::gossip::neighbours;
 use crate::net::Net;
 use crate::net::links::unrouted;
+use crate::net::neighbours;
 use crate::store::record::{Checkpoint, Record};
 use crate::sync::checkpoint::Assembly;
 use crate::sync::fetch::{Fetcher, Source};
 use crate::sync::rounds::Rounds;
+use crate::types::codec::unpack;
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time};
 use crate::wire::{Message, Object};
 
@@ -28,7 +29,7 @@ const TICK_US: u64 = 4000;
 const STRANGERS: usize = 8;
 /// The pause after a try in which servers have failed.
 const PAUSE: Duration = Duration::from_millis(400);
-/// What it gives up is lost for good, so it waits this long for a silent peer that may have it. A machine restarts in less.
+/// Readers are told that what it gives up is lost, so it first waits this long for a silent peer that may have it. A machine restarts in less.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// What this run knows of the rounds that it has skipped.
@@ -44,6 +45,8 @@ pub(crate) struct Skipped {
 pub(crate) struct Backfill {
     /// It is patient even where it had no choice.
     pub insists: bool,
+    /// It looks for what was given up before, so it tries silent peers only once.
+    is_repeated: bool,
     /// The positions after the start, through the end.
     wanted: Option<Range<Position>>,
     job: Option<Box<Job>>,
@@ -57,6 +60,8 @@ struct Job {
     may_be_thinned: bool,
     /// Logs drop their oldest rounds, so it bisects. This is the first stretch that is known to be retained, or the count.
     retained: usize,
+    /// But a log can have holes too. So it does not pass over the next checkpoint that each source says that it has.
+    leads: BTreeMap<PeerId, Option<Round>>,
     stage: Stage,
     fetcher: Fetcher,
     /// Chooses the strangers.
@@ -68,6 +73,7 @@ struct Job {
     holder: Option<PeerId>,
     /// Whether it waits for other silent servers than that.
     is_patient: bool,
+    is_repeated: bool,
     /// How long it has asked since the last round came, while the peer followed the world, and when it last counted.
     in_vain: Duration,
     counted_at: Time,
@@ -96,6 +102,10 @@ impl Replay {
 }
 
 impl Backfill {
+    pub fn repeated() -> Self {
+        Self { is_repeated: true, ..Self::default() }
+    }
+
     /// Sets what to fetch. Progress is kept if only the start has moved on.
     pub fn want(&mut self, wanted: Option<Range<Position>>) {
         let is_same = |(a, b): (&Range<_>, &Range<_>)| a.start <= b.start && a.end == b.end;
@@ -110,7 +120,13 @@ impl Backfill {
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
-        self.job.iter_mut().for_each(|it| it.fetcher.on_message(net, from, message));
+        let Some(job) = &mut self.job else { return };
+        job.fetcher.on_message(net, from, message);
+        if let (Message::Chunk(chunk), Some(lead)) = (message, job.leads.get_mut(&from))
+            && matches!(chunk.object, Object::NextCheckpoint(_))
+        {
+            *lead = unpack(&chunk.bytes).ok().map(|it: CheckpointId| it.round);
+        }
     }
 
     /// Moves on, unless the driver has yet to take the last stretch. The peer's roots have `named` some peers,
@@ -129,6 +145,7 @@ impl Backfill {
                 stretches: VecDeque::new(),
                 may_be_thinned: false,
                 retained: 0,
+                leads: BTreeMap::new(),
                 stage: Stage::Choosing,
                 fetcher: Fetcher::for_past(),
                 seed: cx.net.rng.u64(..),
@@ -136,7 +153,8 @@ impl Backfill {
                 paused_until: cx.net.now,
                 holder: skipped.holder.filter(|_| had_choice),
                 is_patient: had_choice || self.insists,
-                in_vain: Duration::ZERO,
+                is_repeated: self.is_repeated,
+                in_vain: PATIENCE * self.is_repeated.into(),
                 counted_at: cx.net.now,
             };
             job.prepend(own, wanted);
@@ -187,7 +205,7 @@ impl Job {
         for (contact, is_heard, is_expected) in
             links.chain(named).chain(holder).chain(strangers.map(|it| (it, false, false)))
         {
-            expected.extend(is_expected.then_some(contact.id));
+            expected.extend((is_expected && (is_heard || !self.is_repeated)).then_some(contact.id));
             if sources.iter().all(|it| it.contact.id != contact.id)
                 && self.solo.is_none_or(|it| it == contact.id)
             {
@@ -211,6 +229,9 @@ impl Job {
             Stage::Choosing => {
                 let index = self.retained / 2;
                 self.fetcher.cancel(|_| true);
+                if index > 0 {
+                    self.ask_for_leads(&mut cx.net);
+                }
                 self.stage = match self.may_be_thinned {
                     true => Stage::Listing(Assembly::new(end)),
                     false => Stage::Probing(index, Assembly::new(self.stretches[index][0])),
@@ -243,6 +264,15 @@ impl Job {
         self.fetcher.hedge(&mut cx.net);
         needed.into_iter().for_each(|round| self.on_unserved(cx.net.now, round, expected));
         None
+    }
+
+    fn ask_for_leads(&mut self, net: &mut Net) {
+        let next = Object::NextCheckpoint(self.stretches[0][0].round - 1);
+        self.leads.clear();
+        for source in self.fetcher.sources() {
+            self.leads.insert(source.id, None);
+            net.ask(source, Message::Fetch(next, 0, 1));
+        }
     }
 
     fn take_in(&mut self, net: &mut Net) {
@@ -322,16 +352,27 @@ impl Job {
     fn on_unserved(&mut self, now: Time, round: Round, expected: &[PeerId]) {
         let holder_denies = self.fetcher.is_denied(round, self.holder.as_slice(), false);
         let may_pass_over = self.in_vain >= PATIENCE || (!self.is_patient && holder_denies);
+        let is_alone = self.is_repeated && expected.is_empty();
         if self.solo.take().is_some() {
             return self.stage = Stage::Choosing;
-        } else if !self.fetcher.is_denied(round, expected, may_pass_over) {
+        } else if !is_alone && !self.fetcher.is_denied(round, expected, may_pass_over) {
             (self.fetcher, self.seed) = (self.fetcher.successor(), self.seed.wrapping_add(1));
             return self.paused_until = now + PAUSE;
         }
         let gone = match std::mem::replace(&mut self.stage, Stage::Choosing) {
             // Logs also drop the checkpoint at the start of a quiet stretch.
             Stage::Listing(it) => usize::from(it.id.round > Round(CHECKPOINT_ROUNDS)),
-            Stage::Probing(index, _) => index + 1,
+            Stage::Probing(index, _) => {
+                let is_named = |it: &[CheckpointId; 2]| {
+                    self.leads.values().any(|&lead| lead == Some(it[0].round))
+                };
+                let named = self.stretches.range(..index).position(is_named);
+                if let Some(named) = named {
+                    self.fetcher.forget_what_they_lack();
+                    self.retained = named;
+                }
+                named.unwrap_or(index + 1)
+            }
             Stage::Choosing | Stage::Replaying(_) => 1,
         };
         self.stretches.drain(..gone);

@@ -10,10 +10,10 @@ use bytes::Bytes;
 
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
-use crate::gossip::neighbours;
 use crate::io::output::Output;
 use crate::net::Net;
 use crate::net::links::unrouted;
+use crate::net::neighbours;
 use crate::sync::checkpoint::{Assembly, Outlined, Transfer};
 use crate::sync::fetch::Source;
 use crate::types::codec::prefix;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
-use crate::gossip::neighbours;
+use crate::net::neighbours;
 use crate::types::{BlobOffer, Hash, PeerId};
 use crate::wire::{Frame, Message};
 

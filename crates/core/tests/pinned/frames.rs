@@ -152,6 +152,16 @@ fn of_the_list() -> Vec<Message> {
     vec![Message::AskProfile, Message::Profile(profile), Message::Naming(naming)]
 }
 
+fn of_a_lone_voter() -> Vec<Message> {
+    let tender = Tender { parcel: Bytes::from_static(b"parcel"), later: vec![(2, SIGNATURE)] };
+    vec![Message::Tender(tender), Message::AskPatience, Message::Patient(20)]
+}
+
+fn of_a_return() -> Vec<Message> {
+    let (rules, identity) = ((&[2; 32], Scheme::Bls), Identity::from_secret([1; 32]));
+    vec![Message::Return(Application::new(rules, &identity, contact(), ROUND, 9).into())]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -192,6 +202,8 @@ fn each_frame_has_the_bytes_that_are_listed_for_it() {
         of_blobs(),
         of_leaps(),
         of_the_list(),
+        of_a_lone_voter(),
+        of_a_return(),
     ]
     .concat();
     let mut listing = String::new();

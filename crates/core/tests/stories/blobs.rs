@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use murmuration_core::BlobOffer;
 use murmuration_core::pieces::BlobIndex;
 use murmuration_core::wire::{Frame, Message, Object};
+use murmuration_core::{BlobOffer, Phase};
 
 use crate::village::{Village, identity};
 
@@ -78,6 +79,23 @@ fn a_patch_spreads_through_a_town_and_its_owner_sends_a_small_part() {
         "{seconds} s, {owners} and {all} copies"
     );
     assert!(town.accepts(5, "the world goes on"));
+}
+
+#[test]
+#[should_panic(expected = "the module is late")]
+fn known_issue_peers_that_start_together_are_live_before_they_have_the_founders_module() {
+    let mut town = Village::on_strong_lines(20, 1, |it| {
+        it.far = (0..20).map(|it| (it, Duration::from_millis(30))).collect()
+    });
+    let (hash, blob) = town.give_blob(&[0], MODULE_BYTES);
+    town.ask_for_blob(1..20, hash);
+    let is_live = |town: &mut Village| {
+        town.run(0.1);
+        (0..20).all(|it| town.with(it, |peer, now| peer.status(now).phase) == Phase::Live)
+    };
+    assert!((0..100).any(|_| is_live(&mut town)));
+    let seconds = town.await_blob(1..20, &blob);
+    assert!(seconds < 1.0, "the module is late, by {seconds} s");
 }
 
 #[test]

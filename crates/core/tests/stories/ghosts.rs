@@ -189,10 +189,11 @@ fn gets_live_among(
 }
 
 /// The host hands over to another voter while a guest is away. Of those that the guest knows, only a friend still runs.
+/// It may find that friend by chance, so several crowds are tried.
 #[test]
 #[should_panic(expected = "it still replays")]
 fn known_issue_false_sources_hold_up_a_guest_that_knows_no_running_voter() {
-    for liars in [0, 400] {
+    for liars in [0, 400, 401, 402, 403] {
         let (guest, friend, heir) = (1, 2, 3);
         let mut village = Village::with_settings(3, |it| {
             it.world.voters = vec![identity(0).id(), identity(heir).id()];

@@ -9,7 +9,7 @@ use murmuration_core::wire::{
     DraftPart, Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
     Report, SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
-use murmuration_core::{Round, Status};
+use murmuration_core::{Round, Stage, Status};
 
 use crate::village::{Village, identity};
 
@@ -399,4 +399,39 @@ fn only_a_hub_that_was_sent_a_parcel_can_acknowledge_it() {
     tell(&mut village, liar, publisher, &Frame::Have(round, vec![name]));
     village.run(0.25);
     assert!(submitted.take().iter().any(|it| it.2.round > round), "it is stamped again at once");
+}
+
+#[test]
+fn a_busy_publisher_on_short_paths_leaves_only_its_last_calls_for_the_rounds_end() {
+    for seed in 0..3 {
+        let mut village = Village::on_strong_lines(SIZE, seed, |_| {});
+        village.settle();
+        village.run(3.0);
+        let publisher = (0..SIZE).find(|&it| !village.with(it, |peer, _| peer.collects())).unwrap();
+        let submitted = overhear(&mut village, |_, frame| match frame {
+            Frame::Message(Message::Submit(_, parcel)) => Header::peek(parcel).ok(),
+            _ => None,
+        });
+        let mut rng = fastrand::Rng::with_seed(seed.into());
+        let calls = Vec::from_iter((0..100).map(|it| format!("call {it}")));
+        for call in &calls {
+            village.publish(publisher, call.clone()).unwrap();
+            village.run(f64::from(rng.u8(1..30)) / 1e3);
+        }
+        village.run(1.0);
+        assert_eq!(village.story(0), calls);
+
+        let mut parcels = BTreeMap::<Round, BTreeSet<ParcelId>>::new();
+        for (.., header) in submitted.borrow().iter().filter(|it| it.0 == publisher) {
+            parcels.entry(header.round).or_default().insert(header.name);
+        }
+        // The very first call goes by itself, since its publisher had been silent.
+        let most = parcels.values().skip(1).map(BTreeSet::len).max();
+        assert_eq!(most, Some(2), "seed {seed}: {parcels:?}");
+        let times = village.with(publisher, |peer, _| peer.stages().times_ms.clone());
+        let waits = times.values().filter_map(|it| it.get(&Stage::CallToStamp)).flatten();
+        // Three quarters of a round and a tick. If all waited for the round's end, one in six would wait longer.
+        let longer: u64 = waits.filter(|it| *it.0 > 82).map(|it| it.1).sum();
+        assert!(longer <= 2, "seed {seed}: {times:?}");
+    }
 }

@@ -148,6 +148,29 @@ fn a_backfill_gives_up_soon_if_the_holder_has_dropped_its_history_and_late_if_it
 }
 
 #[test]
+fn a_later_search_ends_within_seconds_even_with_nobody_there_and_finds_a_holder_that_is_back() {
+    let (mut village, gap) = leap_with_one_holder(0);
+    let Gap::Lost { after, through } = gap else { panic!("{gap:?}") };
+    let search = |village: &mut Village, seconds: u32| {
+        village.with(NEWCOMER, |peer, _| peer.seek_past_again(None));
+        let found = (0..10 * seconds).find_map(|_| {
+            village.run(0.1);
+            village.with(NEWCOMER, |peer, _| peer.seek_past_again(Some(after..through)))
+        });
+        found.expect("it is still searching")
+    };
+    village.kill(0);
+    assert!(search(&mut village, 10).is_empty());
+    (1..4).for_each(|it| village.kill(it));
+    assert!(search(&mut village, 10).is_empty());
+    village.start(0, 1);
+    village.run(5.0);
+    assert!(
+        matches!(&search(&mut village, 60)[0], Record::Checkpoint(it) if it.position() <= after)
+    );
+}
+
+#[test]
 fn a_backfill_goes_on_while_the_world_holds() {
     let (mut village, gap) = leap_with_one_holder(0);
     (1..4).for_each(|it| village.kill(it));

@@ -18,7 +18,7 @@ pub fn hosted(named: &[usize], size: usize) -> Village {
     hosted_with(named, size, |_| {})
 }
 
-fn hosted_with(named: &[usize], size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
+pub fn hosted_with(named: &[usize], size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
     let voters = if named.is_empty() { size } else { named.len() };
     let mut village = Village::with_settings(voters, |it| {
         it.world.voters = ids(named);
@@ -35,7 +35,7 @@ fn signed(village: &mut Village, at: usize, signer: usize, named: &[usize]) -> N
     Naming::sign(&village.world, &identity(signer), &present, &ids(named))
 }
 
-fn name(village: &mut Village, at: usize, named: &[usize]) -> Result<(), Rejected> {
+pub fn name(village: &mut Village, at: usize, named: &[usize]) -> Result<(), Rejected> {
     let command = OwnerCommand::Name(signed(village, at, OWNER, named));
     enact(village, at, &command)
 }
@@ -249,6 +249,35 @@ fn a_lying_guest_cannot_keep_the_new_host_holding_after_a_restart() {
     }
     village.run(59.5);
     assert_eq!(village.with(1, |peer, now| peer.state(now)), (Phase::Live, Cause::Publishing));
+}
+
+/// The owner signs a naming that is never sealed. The host restarts so much later, and a guest shows it that and lies.
+fn show_a_stillborn_naming(seconds: f64) {
+    use murmuration_core::wire::{Frame, Message};
+    let mut village = hosted(&[0], 3);
+    let naming = signed(&mut village, 0, OWNER, &[1]);
+    village.run(seconds);
+    village.cut_power(0);
+    village.forger = Some(Box::new(|from, _, frame| match frame {
+        Frame::Heartbeat(it) if from == 2 => it.head = it.head + 1000,
+        _ => {}
+    }));
+    village.start(0, 1);
+    village.run(0.5);
+    crate::forgery::tell(&mut village, 2, 0, &Frame::Message(Message::Naming(naming.into())));
+    village.run(59.5);
+    assert_eq!(village.phase(0), Phase::Live, "the host is held");
+}
+
+#[test]
+fn nor_with_a_naming_that_expired_before_the_restart() {
+    show_a_stillborn_naming(65.0);
+}
+
+#[test]
+#[should_panic(expected = "the host is held")]
+fn known_issue_a_guest_holds_a_host_that_restarts_within_the_life_of_an_unsealed_naming() {
+    show_a_stillborn_naming(5.0);
 }
 
 #[test]

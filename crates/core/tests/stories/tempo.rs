@@ -17,7 +17,7 @@ use crate::steps::{pass_checkpoint, status};
 use crate::village::{Village, identity};
 
 /// A world whose members have had time to say what they can afford.
-fn brisk_world(size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
+pub fn brisk_world(size: usize, prepare: impl FnOnce(&mut Village)) -> Village {
     let mut village = Village::with_settings(size, |it| {
         it.ends_early = Some(true);
         prepare(it);
@@ -35,7 +35,7 @@ fn early_rounds(village: &mut Village, index: usize) -> u64 {
 }
 
 /// How many milliseconds a call takes to be accepted.
-fn answer_ms(village: &mut Village, index: usize, payload: Vec<u8>) -> u32 {
+pub fn answer_ms(village: &mut Village, index: usize, payload: Vec<u8>) -> u32 {
     let ticket = village.publish(index, payload).unwrap();
     let is_answered = |_: &u32| {
         village.run(0.001);
@@ -399,6 +399,32 @@ fn has_sealed_a_snapshot(village: &mut Village) -> bool {
     village.with(0, |peer, _| !peer.ledger().unwrap().snapshots.sealed.is_empty())
 }
 
+#[test]
+fn calls_are_as_quick_while_a_snapshots_hash_waits_for_its_last_reports() {
+    let mut village = brisk_world(7, |_| {});
+    village.run(4.0);
+    village.offer(0..3, &snapshot(0, "state", 10));
+    let leads = |it: &mut Village| it.with(0, |peer, _| peer.ledger().unwrap().snapshots.leader);
+    assert!((0..500).any(|_| {
+        village.run(0.01);
+        leads(&mut village).is_some()
+    }));
+    assert!(answer_ms(&mut village, 1, vec![b'x']) <= 100);
+    assert!(leads(&mut village).is_some());
+}
+
+#[test]
+fn a_gateway_slows_the_tempo_only_while_it_has_clients() {
+    let mut village = brisk_world(3, |_| {});
+    village.with(0, |peer, _| peer.announce_gateway("nowhere".into()));
+    let tempos = [0, 1, 0].map(|clients| {
+        village.with(0, |peer, _| peer.note_clients(clients, false));
+        village.run(3.0);
+        tempo(&mut village, 1)
+    });
+    assert_eq!(tempos, [7, 3, 7]);
+}
+
 /// Once one of two games is taken to be closed, the other's hash is sealed unchecked.
 #[test]
 fn a_game_has_a_minute_to_match_a_snapshot_however_many_rounds_pass() {
@@ -498,7 +524,7 @@ fn run_at_random(seed: u64) -> (u64, usize) {
 }
 
 /// Ends every fault.
-fn calm(village: &mut Village) {
+pub fn calm(village: &mut Village) {
     village.cut.clear();
     village.far.clear();
     let size = village.houses.len();

@@ -35,6 +35,8 @@ pub(crate) use self::shares::{Key, Secret, Share};
 const PATIENCE_MS: u64 = 5_000;
 /// A game begins a draw this often at most, after a burst of so many. Its topics share that rate as they do steps.
 const PACE: (u64, u64) = (25, 8);
+/// So many topics may begin a draw at the same time, and all bursts together have so many more.
+const TOPICS_AT_ONCE: u64 = 128;
 /// Stands for the draw of the wishes that are in none.
 const WAITING: u64 = u64::MAX;
 
@@ -269,8 +271,11 @@ impl Replica {
         if panel.needs_election(now_ms) {
             self.call_election(world, stamp);
         }
-        let each_ms = PACE.0 * self.head.pools.shares();
-        let turn_ms = pace.busy_until_ms.saturating_sub(PACE.1 * each_ms);
+        let share = self.head.pools.share;
+        let each_ms = PACE.0 * share.of_rates();
+        let burst_ms = (PACE.1 * each_ms).min(PACE.0 * TOPICS_AT_ONCE);
+        let free_ms = pace.busy_until_ms.saturating_sub(burst_ms).max(now_ms);
+        let turn_ms = share.turn_ms(self.topic.as_ref(), (PACE.0, TOPICS_AT_ONCE), free_ms);
         if panel.dealers().is_empty() {
             return None;
         } else if now_ms < turn_ms {
@@ -394,7 +399,7 @@ impl Replica {
                     self.unseat(world, &silent, stamp);
                 }
             }
-            None => self.close_election(),
+            None => self.go_on_electing(world, stamp),
         }
         self.deal(world, stamp);
     }

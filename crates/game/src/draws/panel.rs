@@ -21,6 +21,8 @@ const WINDOW_MS: u64 = 1_500;
 const LATE_MS: u64 = 10_000;
 /// The first draw after this long calls an election, since honest dealers leave and cheaters stay.
 const TERM_MS: u64 = 300_000;
+/// A world begins an election once in so many milliseconds, and in so many topics at the same time.
+const PACE: (u64, u64) = (100, 32);
 /// A member sits out this long if its silence has undone a draw, or its key is false. A guess, since it may have crashed.
 const BAR_MS: u64 = 60_000;
 
@@ -57,6 +59,8 @@ enum Election {
         applicants: Vec<Seat>,
         closes_ms: Option<u64>,
     },
+    /// It waits for its topic's turn, at this time.
+    Due(u64),
 }
 
 impl Record {
@@ -147,10 +151,21 @@ impl Panel {
 impl Replica {
     /// Calls an election, unless one is on.
     pub(super) fn call_election(&mut self, world: &World, stamp: Stamp) {
-        let mut panel = self.record.panel().unwrap_or_default();
+        let (mut panel, now_ms) = (self.record.panel().unwrap_or_default(), self.head.time_ms);
         if panel.is_electing() {
             return;
         }
+        let turn_ms = self.head.pools.share.turn_ms(self.topic.as_ref(), PACE, now_ms);
+        if now_ms < turn_ms {
+            panel.election = Election::Due(turn_ms);
+            self.record.put_panel(&panel);
+            self.wake_at(turn_ms);
+        } else {
+            self.begin_election(world, panel, stamp);
+        }
+    }
+
+    fn begin_election(&mut self, world: &World, mut panel: Panel, stamp: Stamp) {
         panel.election = Election::Called;
         self.record.put_panel(&panel);
         if panel.list.is_empty() {
@@ -199,9 +214,12 @@ impl Replica {
         }
     }
 
-    /// Seats the applicants, if their time is over.
-    pub(super) fn close_election(&mut self) {
+    /// Begins an election if its turn has come, or seats the applicants if their time is over.
+    pub(super) fn go_on_electing(&mut self, world: &World, stamp: Stamp) {
         let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
+        if matches!(panel.election, Election::Due(turn_ms) if turn_ms <= now_ms) {
+            return self.begin_election(world, panel, stamp);
+        }
         let Election::Open { applicants, closes_ms } = &mut panel.election else { return };
         if closes_ms.take_if(|it| *it <= now_ms).is_some() {
             (panel.was_full, panel.list) = (applicants.len() == LISTED, std::mem::take(applicants));

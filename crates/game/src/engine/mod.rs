@@ -28,7 +28,7 @@ use crate::game::Game;
 use crate::library::{Library, Load};
 use crate::news::FAILED;
 use crate::player::{Sender, UNNUMBERED};
-use crate::prediction::{OWN_STEPS, Prediction};
+use crate::prediction::{FRAME_STEPS, OWN_STEPS, Prediction};
 use crate::replica::{Note, Replica};
 use crate::screen::{Batch, Desk, Opening, Part};
 use crate::snapshot::Clock;
@@ -161,7 +161,8 @@ impl Engine {
             return false;
         }
         let worked = self.try_to_work(link, has_room, may_go_on);
-        self.publish_batch(link);
+        // Each batch is predicted anew, so an engine that is behind would otherwise fall further behind.
+        self.publish_batch(link, if matches!(worked, Ok(true)) { FRAME_STEPS } else { OWN_STEPS });
         lock(&self.desk.player.outbox).write_notes();
         worked.unwrap_or_else(|error| {
             lock(&self.desk.tray).ended = Some(error);
@@ -376,7 +377,7 @@ impl Engine {
         }
     }
 
-    fn publish_batch(&mut self, link: &dyn Link) {
+    fn publish_batch(&mut self, link: &dyn Link, guess_steps: u64) {
         let mut tray = lock(&self.desk.tray);
         let (wants_guesses, needs_guess) =
             (tray.wants_guesses, std::mem::take(&mut tray.needs_guess));
@@ -398,7 +399,9 @@ impl Engine {
         self.copies.iter_mut().for_each(|it| it.add(&parts));
         let has_news = parts.iter().any(|it| matches!(it, Part::News(_)));
         parts.push_back(Part::FirstWaiting(lock(&self.desk.player.outbox).first_waiting()));
-        let guess = (self.manner.predicts && wants_guesses).then(|| self.predict(link)).flatten();
+        let guess = (self.manner.predicts && wants_guesses)
+            .then(|| self.predict(link, guess_steps))
+            .flatten();
         let mut tray = lock(&self.desk.tray);
         // A screen that has not looked for a while needs only the last of the batches that have no news.
         let is_bare = |it: &mut Batch| {
@@ -417,7 +420,7 @@ impl Engine {
     }
 
     /// The last view with the moves that are on their way, if there are any.
-    fn predict(&mut self, link: &dyn Link) -> Option<Prediction> {
+    fn predict(&mut self, link: &dyn Link, steps: u64) -> Option<Prediction> {
         let replica = self.view.replica.clone()?;
         let (shown, known) = (link.shown(&replica), self.guess.as_ref().and_then(|it| it.own));
         let outbox = lock(&self.desk.player.outbox);
@@ -429,7 +432,7 @@ impl Engine {
             let guess = self.guess.get_or_insert_with(|| Prediction::on(self.view.clone()));
             guess.base = self.view.clone();
             guess.add_others(rules, shown);
-            guess.add_own(rules, &self.desk.player, own.iter(), OWN_STEPS);
+            guess.add_own(rules, &self.desk.player, own.iter(), steps);
         }
         self.guess.clone()
     }

@@ -142,23 +142,6 @@ fn known_issue_cheaters_with_many_keys_hold_back_a_heavy_move() {
 }
 
 #[test]
-#[should_panic(expected = "the topics take more than a world may")]
-fn known_issue_a_cheater_takes_more_steps_in_a_world_of_many_topics() {
-    let names = Vec::from_iter((0..20).map(|it| format!("t{it}")));
-    let module = class(&format!(
-        "static topics = {names:?}; static moves = {{ spin: [] }}; spin(ctx) {{ for (;;); }}"
-    ));
-    let mut it = Device::new(0, None, Outbox::default(), &Device::begin(&module));
-    let before = crate::library::STEPS_RUN.get();
-    for name in &names[..6] {
-        let position = it.position() + 1;
-        it.take(0, position, event(position, cheater(0), name.parse().ok(), r#"["spin"]"#.into()));
-    }
-    let steps = crate::library::STEPS_RUN.get() - before;
-    assert!(steps <= BURST, "the topics take more than a world may: {steps} steps");
-}
-
-#[test]
 fn others_moves_that_are_not_final_take_bounded_steps() {
     let game = Game::decode(&Device::begin(&BUSY)).unwrap();
     let view = crate::View { replica: Some(game.replicas[0].clone()), ..crate::View::default() };
@@ -205,4 +188,20 @@ fn a_move_that_is_too_heavy_for_a_frame_is_predicted_by_the_engine() {
     town.work(ann, usize::MAX);
     assert_eq!(read(town.peers[ann].screen.predicted(1_000_000), &["done"]), 1);
     assert_eq!(town.read(ann, &["done"]), 0);
+}
+
+#[test]
+fn an_engine_that_is_behind_spends_little_on_predictions() {
+    let mut town = Town::new(&BUSY);
+    let ann = town.join(1);
+    town.converge();
+    town.peers[ann].screen.predicted(0);
+    (0..2000).for_each(|_| _ = town.play(ann, r#"["work",10]"#));
+    town.work(ann, usize::MAX);
+    town.tick();
+    let before = crate::library::STEPS_RUN.get();
+    town.work(ann, 10);
+    assert!(crate::library::STEPS_RUN.get() - before < crate::prediction::FRAME_STEPS * 11 / 10);
+    town.converge();
+    assert_eq!(read(town.peers[ann].screen.predicted(0), &["done"]), 2000);
 }

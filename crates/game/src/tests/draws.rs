@@ -312,6 +312,25 @@ fn topics_share_a_bounded_rate_of_draws_and_lose_no_chest_to_it() {
     assert!((25..=35).contains(&(town.log.len() - before - 100)), "{}", town.log.len() - before);
 }
 
+#[test]
+#[should_panic(expected = "the cheaters have the seats to foresee")]
+fn known_issue_a_cheater_fixes_the_first_lottery() {
+    let (mut town, cheaters) = (town_of(14), BTreeSet::from_iter(0..5));
+    let first_move = |town: &mut Town, chest: usize| {
+        town.log.clear();
+        town.push(PeerId([1; 32]), Bytes::from(format!(r#"["open",{}]"#, 5 * chest)).into());
+        let panel = shadow(town, &mut None).replicas[0].record.panel().unwrap();
+        let mut ranked = Vec::from_iter(0..14);
+        ranked.sort_by_key(|it| panel.rank(PeerId([*it as u8 + 1; 32])));
+        ranked[..4].iter().all(|it| cheaters.contains(it))
+    };
+    // The cheater tries moves on a copy, and publishes the last. One honest dealer among five keeps nothing secret.
+    _ = (0..3000).find(|it| first_move(&mut town, *it));
+    (0..20).for_each(|_| town.round());
+    let seats = dealers(&town, 0).iter().filter(|it| cheaters.contains(it)).count();
+    assert!(seats < 4, "the cheaters have the seats to foresee");
+}
+
 /// A game that has taken the whole log, and stands for a cheater that tries events on a copy.
 fn shadow(town: &Town, known: &mut Option<(Bookmark, Game)>) -> Game {
     let stands =

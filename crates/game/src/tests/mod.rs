@@ -8,6 +8,7 @@ mod draws;
 mod faults;
 mod patches;
 mod sim;
+mod topics;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -169,3 +169,56 @@ pub fn large_council(seed: u64) -> Scenario {
     let ends = scenario.faults.iter().map(|it| it.at_s + it.for_s.unwrap_or(0.0));
     Scenario { seconds: ends.fold(scenario.seconds, f64::max).ceil(), ..scenario }
 }
+
+/// The same in a world that has just enough members for two shifts of hubs, so that evictions can take one away.
+pub fn two_shifts(seed: u64) -> Scenario {
+    let mut scenario = large_council(seed);
+    let dice = &mut Dice(Xoshiro256PlusPlus::seed_from_u64(!seed));
+    scenario.peers = dice.0.random_range(388..=410);
+    let (seats, epoch_rounds) = (72, dice.one_of([64, 128, 640]));
+    scenario.world.council = CouncilSettings { seats, epoch_rounds, ..CouncilSettings::bearing(5) };
+    if scenario.cheaters.share > 0.0 {
+        scenario.cheaters.share = f64::from(scenario.peers / 21) / f64::from(scenario.peers);
+    }
+    scenario
+}
+
+/// The owner names other voters once or twice among an ambush's faults. A quarter of each list may lie, as may
+/// a quarter of those who voted before.
+pub fn namings(seed: u64) -> Scenario {
+    let dice = &mut Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
+    let mut scenario = ambush(medley(seed, dice), dice);
+    let round_s = f64::from(scenario.world.round_ms()) / 1e3;
+    let liars = dice.one_of([1, 1, 1, 2]);
+    scenario.peers = dice.0.random_range(4 * liars + 1..=4 * liars + 5);
+    scenario.world.council = CouncilSettings::bearing(25);
+    let share = f64::from(liars) / f64::from(scenario.peers);
+    scenario.cheaters = Cheaters { share, behaviours: ways(dice), ..Cheaters::default() };
+    let kept = dice.one_of([0.0, 0.3, 0.6]);
+    scenario.faults.retain(|it| it.name != "leave" && dice.odds(kept));
+    if dice.odds(0.6) {
+        scenario.faults.push(even_cuts(round_s, dice));
+    }
+    if dice.odds(0.4) {
+        scenario.faults.push(interception(0, 1.5, round_s, dice));
+    }
+    // A naming changes the council within about 130 rounds, and the faults may meet any step of that.
+    for fault in &mut scenario.faults {
+        fault.at_s += dice.0.random_range(0.0..130.0_f64).round() * round_s;
+    }
+    let turn_s = (dice.scale(30.0, 200.0) * round_s).ceil().max(2.0);
+    for nth in 0..dice.one_of([1, 2, 2]) {
+        scenario.faults.push(Fault {
+            name: format!("naming-{nth}"),
+            at_s: f64::from(nth) * turn_s,
+            for_s: Some(turn_s),
+            every_s: None,
+            times: None,
+            redraw: false,
+            on: Target::Random(Amount::Count(dice.0.random_range(4 * liars..scenario.peers))),
+            kind: FaultKind::NameVoters,
+        });
+    }
+    let ends = scenario.faults.iter().map(|it| it.at_s + it.span_s().unwrap_or(0.0));
+    Scenario { seconds: ends.fold(turn_s + 150.0 * round_s, f64::max).ceil(), ..scenario }
+}

@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 pub use draw::old_disks;
 pub use families::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
+pub use hostile::namings;
 pub use outcome::Outcome;
 use rayon::prelude::*;
 pub use terms::Excuse;
@@ -44,14 +45,20 @@ pub struct FuzzArgs {
     #[arg(long, value_name = "K", default_value_t = 0)]
     from: u64,
     /// Take seeds from each family in turn, starting `--from` seeds into each.
-    #[arg(long, conflicts_with_all = ["seed", "scenario"])]
+    #[arg(long, group = "kind", conflicts_with = "seed")]
     every_family: bool,
     /// Make every seed an ambush with old and empty disks, and name those whose wrong answers are excused.
-    #[arg(long, conflicts_with_all = ["every_family", "scenario"])]
+    #[arg(long, group = "kind")]
     old_disks: bool,
     /// Make every seed an ambush of 66 to 80 seats that seal on one vote.
-    #[arg(long, conflicts_with_all = ["every_family", "scenario", "old_disks"])]
+    #[arg(long, group = "kind")]
     large_councils: bool,
+    /// Make every seed such an ambush among about 400 peers, whose hubs work in two shifts.
+    #[arg(long, group = "kind")]
+    two_shifts: bool,
+    /// Make every seed a change of the named voters, among liars and faults, and name those that the liars split.
+    #[arg(long, group = "kind")]
+    namings: bool,
     /// Give a seed up after this much real time, which counts as a failure.
     #[arg(long, value_name = "S", default_value_t = 600)]
     give_up_s: u64,
@@ -59,7 +66,7 @@ pub struct FuzzArgs {
     #[arg(long, value_name = "K", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
     /// Try this file in place of random scenarios. Each seed chooses whom its faults strike.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "kind")]
     scenario: Option<PathBuf>,
     /// Have each world list this many lasting contacts, chosen among the peers that will keep their disks.
     #[arg(long, value_name = "N")]
@@ -68,7 +75,7 @@ pub struct FuzzArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1000))]
     stale_contacts: Option<u32>,
     /// Pass over the seeds whose worlds are larger.
-    #[arg(long, value_name = "N", default_value_t = 300)]
+    #[arg(long, value_name = "N", default_value_t = 410)]
     max_peers: u32,
     /// And those whose worlds are smaller.
     #[arg(long, value_name = "N", default_value_t = 1)]
@@ -100,9 +107,13 @@ impl FuzzArgs {
             is_aimed,
             "a fault chooses its peers by watching the run: use `suite --seeds`"
         );
-        let (random, kind): (fn(u64) -> Scenario, _) = match (self.old_disks, self.large_councils) {
-            (true, _) => (old_disks, Some(" --old-disks")),
-            (_, true) => (hostile::large_council, Some(" --large-councils")),
+        let (random, kind): (fn(u64) -> Scenario, _) = match self {
+            Self { old_disks: true, .. } => (old_disks, Some(" --old-disks")),
+            Self { large_councils: true, .. } => {
+                (hostile::large_council, Some(" --large-councils"))
+            }
+            Self { two_shifts: true, .. } => (hostile::two_shifts, Some(" --two-shifts")),
+            Self { namings: true, .. } => (namings, Some(" --namings")),
             _ => (scenario, None),
         };
         let draw = |seed| {
@@ -152,6 +163,12 @@ impl FuzzArgs {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Excused(it @ (Excuse::Rollbacks | Excuse::Amnesia)) if self.old_disks => {
                     println!("seed {seed} was excused: {peers} peers, {it:?}");
+                    return Some(outcome);
+                }
+                Outcome::Excused(Excuse::Liars) if self.namings => {
+                    println!(
+                        "seed {seed} was excused: {peers} peers, and a council with too many liars"
+                    );
                     return Some(outcome);
                 }
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),

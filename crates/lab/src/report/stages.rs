@@ -61,7 +61,8 @@ impl Spread {
 }
 
 impl StageTable {
-    pub(super) fn of(timings: &Timings) -> Self {
+    /// The table of what the peers measured.
+    pub fn of(timings: &Timings) -> Self {
         let mut times_ms = BTreeMap::<_, BTreeMap<_, _>>::new();
         let mut all = BTreeMap::new();
         for (role, stages) in &timings.stages.times_ms {

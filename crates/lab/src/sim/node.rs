@@ -72,6 +72,11 @@ pub trait Node: Send {
     fn poll_timeout(&self) -> Time;
     fn status(&self, now: Time) -> Status;
 
+    /// See [`Peer::publish_first`].
+    fn publish_first(&mut self, _: Time) -> bool {
+        false
+    }
+
     /// The shipped peer inside it, if there is one.
     fn peer(&self) -> Option<&Peer> {
         None
@@ -139,6 +144,9 @@ macro_rules! forward_node {
 
 forward_node!(
     Peer,
+    fn publish_first(&mut self, now: Time) -> bool {
+        self.publish_first(now)
+    },
     fn peer(&self) -> Option<&Peer> {
         Some(self)
     },

@@ -1,10 +1,10 @@
-//! The people at a simulated machine: an owner who recovers the world, and a player who repairs a peer.
+//! The people at a simulated machine: an owner who recovers the world or names its voters, and a player who repairs a peer.
 
-use murmuration_core::{Date, OwnerCommand, Peer, PeerId, Phase, Recovery, Rejected, Time};
+use murmuration_core::{Date, Naming, OwnerCommand, Peer, PeerId, Phase, Recovery, Rejected, Time};
 
 use super::stage::{Stage, owner_key};
 use crate::history::What;
-use crate::schedule::Micros;
+use crate::schedule::{Micros, PeerIx};
 
 /// An owner who sits at one machine, and recovers the world whenever its peer cannot go on.
 #[derive(Default)]
@@ -41,5 +41,15 @@ impl Owner {
         outcome.ok()?;
         let history = peer.histories().latest();
         Some(What::Recovered { history, previous: roll.history, position: roll.position })
+    }
+}
+
+/// Names these voters through a peer, unless they are named already. If it refuses, the owner comes again.
+pub fn name_voters(peer: &mut Peer, local: Time, voters: &[PeerIx], stage: &Stage) {
+    let (present, owner) = (peer.voters(), owner_key(stage.schedule));
+    let ids = Vec::from_iter(voters.iter().map(|&it| stage.ids[it as usize]));
+    let naming = Naming::sign(&stage.world, &owner, &present, &ids);
+    if naming.voters != present.named {
+        _ = peer.enact(local, &OwnerCommand::Name(naming));
     }
 }

@@ -1,5 +1,6 @@
 //! Cases that random scenarios seldom reach, by subject. Their files are in `scenarios/known`.
 
+mod namings;
 mod old_disks;
 mod progress;
 

@@ -172,3 +172,15 @@ fn known_issue_peers_join_whose_contacts_are_mostly_each_other() {
     worlds[1..].iter_mut().for_each(|it| it.churn.stale_contacts = 2);
     assert_recover(worlds.into());
 }
+
+/// Two of four seats leave as four newcomers arrive. Those are restarted with only liars for contacts.
+#[test]
+#[should_panic(expected = "a newcomer has stopped")]
+fn known_issue_a_newcomer_whose_contacts_all_lie_stops_as_diverged() {
+    match trial(&scenario(2_782_017), &Trace::default()) {
+        Outcome::Failed(kinds, why) if kinds.len() == 1 && why.contains("diverged") => {
+            panic!("a newcomer has stopped")
+        }
+        outcome => assert!(!matches!(outcome, Outcome::Failed(..)), "{outcome:?}"),
+    }
+}

@@ -61,13 +61,16 @@ fn a_module_must_start_and_say_what_it_is() {
         (with(IMPORTS, "(call $delete «a»)"), "only a rule"),
         (with(IMPORTS, "(call $say (i32.const 3) «SyntaxError at a.js:1»)"), "a.js:1"),
         (with(IMPORTS, &far), "32 MiB"),
-        (saying(r#"{"abi":2,"version":1}"#), "ABI 2"),
+        (saying(r#"{"abi":0,"version":1}"#), "ABI 0"),
         (saying(r#"{"abi":1}"#), "version"),
         (saying(r#"{"abi":1,"version":1,"tables":["a","a"]}"#), "tables"),
     ] {
         let words = refusal(&file);
         assert!(words.contains(wanted), "{wanted}: {words}");
     }
+    // To refuse it would part this peer from those that can run it.
+    let later = Module::load(&saying(r#"{"abi":3}"#));
+    assert!(matches!(later, Err(LoadError::Machine(it)) if it.0.contains("ABI 3")));
 }
 
 #[test]

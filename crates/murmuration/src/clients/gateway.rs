@@ -251,7 +251,7 @@ impl Server {
         *lock(&handle.stats) = stats;
         let mut peer = lock(&state.peer);
         peer.want_signed_heads(state.now(), stats.of_topics > 0);
-        peer.wait_for_slow_client(self.gateway.has_slow_client());
+        peer.note_clients(stats.connections, self.gateway.has_slow_client());
         let status = peer.status(now);
         // A peer with no history names the newest version that it knows.
         if status.round > Round(0) {

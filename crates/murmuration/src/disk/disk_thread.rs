@@ -3,6 +3,7 @@
 //! Whatever was appended while the last sync ran shares the next one.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, mpsc};
 
 use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
@@ -29,7 +30,8 @@ enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
     Past(Cursor, Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
-    FillPast(Position, Vec<Record>, oneshot::Sender<()>),
+    FillPast(Range<Position>, Vec<Record>, oneshot::Sender<()>),
+    Unfound(bool, oneshot::Sender<Vec<Range<Position>>>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
@@ -113,10 +115,17 @@ impl DiskHandle {
     }
 
     /// [Keeps](Past::fill) a stretch that the peer has skipped. It waits its turn among the readers.
-    pub fn fill_past(&self, through: Position, records: Vec<Record>) -> Pending<()> {
+    pub fn fill_past(&self, wanted: Range<Position>, records: Vec<Record>) -> Pending<()> {
         let (reply, done) = Pending::new(());
-        let _ = self.jobs.send(Job::Read(Query::FillPast(through, records, reply)));
+        let _ = self.jobs.send(Job::Read(Query::FillPast(wanted, records, reply)));
         done
+    }
+
+    /// What the peer has [searched for in vain](Past::unfound).
+    pub fn unfound(&self, for_readers: bool) -> Pending<Vec<Range<Position>>> {
+        let (reply, ranges) = Pending::new(Vec::new());
+        let _ = self.jobs.send(Job::Read(Query::Unfound(for_readers, reply)));
+        ranges
     }
 
     /// The log's [checksum](Log::checksum_at) of a position, unless it is closed.
@@ -234,8 +243,11 @@ fn serve(
                 *lock(stats) = past.stats(&log);
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
-            Some(Query::FillPast(through, records, reply)) => {
-                past.fill(&log, through, records)?;
+            Some(Query::Unfound(for_readers, reply)) => {
+                drop(reply.send(past.unfound(&log, for_readers)))
+            }
+            Some(Query::FillPast(wanted, records, reply)) => {
+                past.fill(&log, wanted, records)?;
                 past.trim(&log)?;
                 *lock(stats) = past.stats(&log);
                 _ = reply.send(());

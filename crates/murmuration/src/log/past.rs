@@ -1,17 +1,18 @@
-//! A second log, with the rounds that the first has skipped and that the peer has fetched since.
+//! The rounds that the first log has skipped, and that the peer has fetched since.
 //!
-//! The first log's *holes* are filled in order, so this one only grows at its end too. Up to its head each hole is
-//! settled: it has the events, or nobody retained them. It holds no vote and no key, so an unsound end is dropped
-//! and fetched again. The rest may be the world's last copy.
+//! A log only grows at its end. The first log's *holes* are searched in order, and the first *layer* takes what is found.
+//! Its head shows how far that search has got, and its gaps what nobody served then. No such gap is final, since a
+//! holder may come back. What turns up later goes in another layer that has not got as far, or in a new one.
+
+mod layer;
 
 use std::ops::Range;
 
 use murmuration_core::{Gap, Position, Read, Record};
 
+use self::layer::Layer;
 use super::segment::Segment;
 use super::{Files, Log, LogStats};
-use crate::disk::secret_file::if_present;
-use crate::seam::Disk;
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{Delivery, LogError, Options};
 
@@ -22,9 +23,9 @@ const LEAST_SHARE: u64 = 4;
 type Looked<T> = Result<Result<T, LogError>, LogError>;
 
 pub(crate) struct Past {
+    /// The first layer's. The others have numbered folders in it.
     files: Files,
-    /// It has no folder until there is something to keep.
-    log: Option<Log>,
+    layers: Vec<Layer>,
 }
 
 impl Log {
@@ -46,65 +47,43 @@ impl Log {
     }
 }
 
+/// The same positions in order, with those ranges joined that touch.
+fn joined(ranges: impl Iterator<Item = Range<Position>>) -> Vec<Range<Position>> {
+    let mut all = Vec::from_iter(ranges.filter(|it| !it.is_empty()));
+    all.sort_by_key(|it| it.start);
+    all.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    all
+}
+
 impl Past {
     /// Opens what `files` have of the holes in the `first` log.
     pub fn open(files: Files, first: &Log) -> Result<Self, LogError> {
-        let mut past = Self { files, log: None };
-        past.reopen(first)?;
-        Ok(past)
+        let later = (1..).map(|it| files.folder(it)).take_while(Files::exists);
+        let layers = [files.again()].into_iter().chain(later).map(|it| Layer::open(it, first));
+        Ok(Self { layers: layers.collect::<Result<_, _>>()?, files })
     }
 
-    /// Opens the longest part that is sound, and that the `first` log reaches.
-    fn reopen(&mut self, first: &Log) -> Result<(), LogError> {
-        self.log = None;
-        while let Some(&last) = self.numbers()?.last() {
-            match Log::open(Box::new(self.files.again()), first.writer, u64::MAX) {
-                Ok((log, _)) => {
-                    // A repair or a restored backup may have taken the first log back.
-                    let is_beyond = |it: &&Segment| {
-                        it.spans.last().is_some_and(|it| it.head.position > first.head())
-                    };
-                    let Some(from) = log.segments.iter().find(is_beyond).map(|it| it.number) else {
-                        self.log = Some(log);
-                        break;
-                    };
-                    drop(log);
-                    self.remove_from(from)?;
-                }
-                Err(LogError::OtherPeer { .. }) => self.remove_from(0)?,
-                Err(LogError::Damaged { segment, problem, .. }) => {
-                    tracing::warn!(
-                        segment,
-                        problem,
-                        "`log/past` is damaged, so its end is fetched again"
-                    );
-                    self.remove_from(segment.min(last))?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
-
-    fn numbers(&mut self) -> Result<Vec<u64>, LogError> {
-        let files = if_present(self.files.segments())?.unwrap_or_default();
-        let mut numbers = Vec::from_iter(files.into_iter().map(|(number, _)| number));
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
-    /// Newest first, so that a crash leaves no hole.
-    fn remove_from(&mut self, first: u64) -> Result<(), LogError> {
-        self.log = None;
-        let mut doomed = self.numbers()?.into_iter().rev().take_while(|&it| it >= first);
-        Ok(doomed.try_for_each(|it| self.files.remove(it))?)
-    }
-
+    /// How far the first search has got.
     fn head(&self) -> Position {
-        self.log.as_ref().map(Log::head).unwrap_or_default()
+        self.layers[0].head()
     }
 
-    /// What is yet to be fetched of the first of some holes that is not settled.
+    /// What precedes this has had to make room for later events.
+    fn dropped(&self) -> Position {
+        self.layers.iter().map(Layer::dropped).max().unwrap_or_default()
+    }
+
+    fn runs(&self) -> Vec<Range<Position>> {
+        joined(self.layers.iter().flat_map(Layer::runs))
+    }
+
+    /// What is yet to be fetched of the first of some holes that has not been searched.
     fn rest(
         &self,
         mut holes: impl Iterator<Item = Range<Position>>,
@@ -113,110 +92,122 @@ impl Past {
         Some((hole.start.max(self.head()), hole.end))
     }
 
-    /// The totals of both logs.
+    /// What the peer has searched for in vain, of all holes or of those `for_readers`.
+    pub fn unfound(&self, first: &Log, for_readers: bool) -> Vec<Range<Position>> {
+        let runs = self.runs();
+        let starts = [Position(0)].into_iter().chain(runs.iter().map(|it| it.end));
+        let ends = runs.iter().map(|it| it.start).chain([self.head()]);
+        let (dropped, head) = (self.dropped(), self.head());
+        joined(starts.zip(ends).flat_map(|(start, end)| {
+            let holes = first.holes().filter(|it| !for_readers || first.is_awaited(it));
+            holes.map(move |it| it.start.max(start).max(dropped)..it.end.min(end).min(head))
+        }))
+    }
+
+    /// The totals of all logs.
     pub fn stats(&self, first: &Log) -> LogStats {
-        let mut stats = first.stats();
-        let own = self.log.as_ref().map(|it| (it, it.stats()));
+        let (mut stats, runs) = (first.stats(), self.runs());
         for hole in first.holes().rev() {
             // Readers resume without a gap only after the last hole that is not filled.
-            let filled_after = own
-                .filter(|it| it.0.head() >= hole.end && first.is_awaited(&hole))
-                .map_or(hole.end, |it| {
-                    let lost = it.0.holes().rfind(|it| it.start < hole.end).map(|it| it.end);
-                    lost.unwrap_or_default().max(it.1.retained_after).min(hole.end)
-                });
+            let last = runs.iter().find(|it| it.start < hole.end && hole.end <= it.end);
+            let filled_after =
+                last.filter(|_| first.is_awaited(&hole)).map_or(hole.end, |it| it.start);
             if filled_after > hole.start || hole.end == stats.retained_after {
                 stats.retained_after = filled_after;
                 break;
             }
         }
-        if let Some((log, own)) = own {
+        for log in self.layers.iter().flat_map(|it| &it.log) {
+            let own = log.stats();
             stats.retained_bytes += own.retained_bytes;
             if log.segments.iter().any(|it| it.start().is_some()) {
                 stats.oldest_checkpoint = stats.oldest_checkpoint.min(own.oldest_checkpoint);
             }
         }
-        let awaited = self.rest(first.holes().filter(|it| first.is_awaited(it)));
         LogStats {
             missing: self.rest(first.holes()),
-            awaited,
+            awaited: self.rest(first.holes().filter(|it| first.is_awaited(it))),
+            has_unfound: self.head() > Position(0) && !self.unfound(first, false).is_empty(),
             is_archive: first.is_archive(),
             ..stats
         }
     }
 
-    /// Keeps a stretch that was fetched for the hole which ends `through` a position. With no records, the rest of that is lost.
+    /// Keeps the next stretch that a search for some positions has found. With no records, it has found no more.
     pub fn fill(
         &mut self,
         first: &Log,
-        through: Position,
-        mut records: Vec<Record>,
+        wanted: Range<Position>,
+        records: Vec<Record>,
     ) -> Result<(), LogError> {
-        let log = match &mut self.log {
-            Some(log) => log,
-            none => {
-                self.files.create_dir()?;
-                none.insert(Log::open(Box::new(self.files.again()), first.writer, u64::MAX)?.0)
-            }
-        };
-        let (after, reached) = (log.head(), log.head.round);
-        let start = match records.first() {
-            Some(Record::Checkpoint(it)) => it.position(),
-            _ => through,
-        };
-        // A crash may have left the start of this very stretch.
-        records.retain(|it| match it {
-            Record::Checkpoint(it) => Some(it.round()) >= reached,
-            Record::Block(it) => Some(it.round()) > reached,
-            _ => false,
-        });
-        if start > after {
-            records.insert(0, Record::Gap(Gap::Lost { after, through: start }));
+        if wanted.end > self.head() {
+            return self.layers[0].fill(first, wanted.end, records);
+        } else if records.is_empty() {
+            return Ok(());
         }
-        log.commit(&records)?;
-        log.settle()
+        let count = self.layers.len();
+        let index = (1..count).find(|&it| self.layers[it].head() <= wanted.start).unwrap_or(count);
+        if index == count {
+            self.layers.push(Layer::open(self.files.folder(index), first)?);
+        }
+        self.layers[index].fill(first, wanted.end, records)
     }
 
-    /// Keeps both logs within the retention. It goes altogether once the `first` has dropped the holes that it fills.
+    /// Keeps all logs within the retention. A layer goes altogether once the `first` log has dropped the holes that it fills.
     pub fn trim(&mut self, first: &Log) -> Result<(), LogError> {
-        let Some(log) = &mut self.log else { return Ok(()) };
-        if first.holes().all(|it| it.start >= log.head()) {
-            return self.remove_from(0);
-        }
         // A replay would have pushed out what precedes the hole, so that does not count.
         let later = first.segments.iter().rev().take_while(|it| it.holes.is_empty());
         let (all, later) = (first.retention_bytes, later.map(|it| it.bytes).sum());
-        log.retention_bytes = all.saturating_sub(later).max(all / LEAST_SHARE);
-        log.trim(Some(Position(u64::MAX)))
+        let mut room = all.saturating_sub(later).max(all / LEAST_SHARE);
+        let dropped = self.layers[0].dropped();
+        for (index, layer) in self.layers.iter_mut().enumerate() {
+            let Some(log) = &mut layer.log else { continue };
+            let is_outdated = index > 0 && log.head() <= dropped;
+            if is_outdated || first.holes().all(|it| it.start >= log.head()) {
+                layer.remove_from(0)?;
+            } else {
+                log.retention_bytes = room;
+                log.trim(Some(Position(u64::MAX)))?;
+                room = room.saturating_sub(log.bytes());
+            }
+        }
+        Ok(())
     }
 
-    /// Reads from it, unless it has nothing. A damaged end goes, and is fetched again.
+    /// The first answer that a layer has.
     fn look<T>(
         &mut self,
         first: &Log,
-        read: impl Fn(&mut Log) -> Result<T, LogError>,
+        read: impl Fn(&mut Log) -> Result<Option<T>, LogError>,
     ) -> Looked<Option<T>> {
-        match self.log.as_mut().map(|log| log.look(read)) {
-            None => Ok(Ok(None)),
-            Some(Err(LogError::Damaged { segment, .. })) => {
-                self.remove_from(segment)?;
-                self.reopen(first).map(|()| Ok(None))
+        for layer in &mut self.layers {
+            match layer.look(first, &read)?.map(Option::flatten) {
+                Ok(None) => {}
+                answer => return Ok(answer),
             }
-            Some(looked) => Ok(looked?.map(Some)),
         }
+        Ok(Ok(None))
     }
 
     /// Answers one of the core's reads, given what the `first` log has `found`.
     pub fn read(&mut self, first: &Log, read: Read, found: Vec<Record>) -> Looked<Vec<Record>> {
-        let is_answer = |records: &[Record]| match (read, records.first()) {
-            (Read::Blocks { from, .. }, Some(Record::Block(it))) => it.round() == from,
-            (_, first) => first.is_some(),
+        let round = |records: &[Record]| match records.first()? {
+            Record::Checkpoint(it) => Some(it.round()),
+            Record::Block(it) => Some(it.round()),
+            _ => None,
         };
-        if is_answer(&found) || matches!(read, Read::NextCheckpoint(_)) {
+        let is_answer = |records: &[Record]| match read {
+            Read::Blocks { from, .. } => round(records) == Some(from),
+            Read::Checkpoint(_) => !records.is_empty(),
+            Read::NextCheckpoint(_) => {
+                round(records).is_some_and(|own| round(&found).is_none_or(|it| own < it))
+            }
+        };
+        if is_answer(&found) {
             return Ok(Ok(found));
         }
-        let own = self.look(first, |log| log.read(read))?;
-        Ok(own.map(|it| it.filter(|it| is_answer(it)).unwrap_or(found)))
+        let own = self.look(first, |log| Ok(Some(log.read(read)?).filter(|it| is_answer(it))))?;
+        Ok(own.map(|it| it.unwrap_or(found)))
     }
 
     pub fn checksum_at(&mut self, first: &Log, position: Position) -> Looked<Option<u32>> {
@@ -226,41 +217,42 @@ impl Past {
         {
             return Ok(Ok(None));
         }
-        Ok(self.look(first, |log| log.checksum_at(position))?.map(Option::flatten))
+        self.look(first, |log| log.checksum_at(position))
     }
 
-    /// What a reader at `cursor` gets in place of the `first` log's lost gap `through` a position. There is no
-    /// answer while that is being fetched.
+    /// What a reader at `cursor` gets in place of the `first` log's lost gap `through` a position: events, or else one
+    /// gap. There is no answer until that has been searched for.
     pub fn deliveries(
         &mut self,
         first: &Log,
         cursor: Cursor,
-        through: Position,
+        mut through: Position,
     ) -> Looked<Option<Deliveries>> {
-        let mut batch = Deliveries::new();
-        let hole = first.holes().find(|it| cursor.position < it.end && it.end <= through);
+        let after = cursor.position;
+        let hole = first.holes().find(|it| after < it.end && it.end <= through);
         if let Some(hole) = hole.filter(|it| first.is_awaited(it)) {
-            let cursor = Cursor { late_reports: 0, ..cursor };
-            if self.head() <= cursor.position.max(hole.start) {
+            let has_it = |layer: &&mut Layer| layer.runs().any(|it| it.contains(&after));
+            if let Some(layer) = self.layers.iter_mut().find(has_it) {
+                let mut passed = Cursor { late_reports: 0, ..cursor };
+                let mut batch = match layer.look(first, |log| log.deliveries(passed))? {
+                    Ok(Some(batch)) => batch,
+                    none => return Ok(none),
+                };
+                let within = batch.iter().take_while(|(delivery, ..)| {
+                    let is_within = passed.position < through;
+                    passed.pass(delivery);
+                    is_within && !matches!(delivery, Delivery::Gap(_))
+                });
+                batch.truncate(within.count());
+                // Damage may have taken them just now.
+                return Ok(Ok(Some(batch).filter(|it| !it.is_empty())));
+            } else if self.head() <= after.max(hole.start) {
                 return Ok(Ok(None));
             }
-            batch = match self.look(first, |log| log.deliveries(cursor))? {
-                Ok(Some(batch)) => batch,
-                none => return Ok(none),
-            };
-            let mut passed = cursor;
-            batch.retain(|(delivery, ..)| {
-                let is_within = passed.position < through;
-                passed.pass(delivery);
-                is_within
-            });
-        } else {
-            let gap = Gap::Lost { after: cursor.position, through };
-            batch.push_back((Delivery::Gap(gap), Default::default(), None));
+            let next = self.runs().into_iter().map(|it| it.start).find(|&it| it > after);
+            through = through.min(self.head()).min(next.unwrap_or(through));
         }
-        if let Some((Delivery::Gap(Gap::Lost { through: end, .. }), ..)) = batch.back_mut() {
-            *end = through.min(*end);
-        }
-        Ok(Ok(Some(batch)))
+        let gap = Delivery::Gap(Gap::Lost { after, through });
+        Ok(Ok(Some([(gap, Default::default(), None)].into())))
     }
 }

@@ -9,7 +9,7 @@ use super::scope;
 
 /// The first bytes of a key: how relays name their clients. A false match only misroutes packets,
 /// and forging one takes 2⁶⁴ keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Tag(pub [u8; 8]);
 
 impl From<PeerId> for Tag {

@@ -366,7 +366,7 @@ impl Router {
     }
 
     fn serve_client(&mut self, now: Instant, client: Tag, bytes: &[u8]) {
-        let cost = (bytes.len() + DATAGRAM_OVERHEAD_BYTES) as u64;
+        let cost = bytes.len() + DATAGRAM_OVERHEAD_BYTES;
         let host = |client| self.links.host_of(Far::Client(client));
         let (Some(budget), Some(from)) = (&mut self.budget, host(client)) else { return };
         let (to, message) = match Message::decode(bytes) {
@@ -376,7 +376,7 @@ impl Router {
             Some(Message::Envelope(to, packet))
                 if host(Tag(to)).is_some_and(|to| budget.spend(now, (from, to), cost)) =>
             {
-                self.links.stats.relayed_bytes += cost;
+                self.links.stats.relayed_bytes += cost as u64;
                 (Tag(to), Message::Envelope(client.0, packet))
             }
             _ => {

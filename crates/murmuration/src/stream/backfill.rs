@@ -1,35 +1,95 @@
 //! Has the peer fetch the history that it has skipped: for a reader that asks, and so that the world keeps it.
+//!
+//! What it does not find may be at a peer that is away. So a reader's lost gap is always the answer of a search that has
+//! just ended, and the peers that keep history search again from time to time.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use murmuration_core::Record;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::State;
 use crate::stream::feed::{Cursor, Deliveries};
-use crate::{Delivery, Gap, LogStats, Stopped, lock};
+use crate::{Delivery, Gap, LogStats, Position, Stopped, lock};
 
 /// If no reader waits, the game first has the line to itself for this long.
 const GRACE: Duration = Duration::from_secs(5);
 /// How often it looks whether the peer has fetched a stretch, and else whether it should.
 const LOOK: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
+/// A search answers for the readers that come this soon after it.
+const FRESH: Duration = Duration::from_secs(2);
+/// With no reader, the pause before another search doubles from the first of these to the second. Both are guesses.
+const PAUSE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(1800));
 
 impl State {
     /// As [`deliveries`](Self::deliveries), with what has been fetched in place of a lost gap. There is no answer
-    /// while that is under way.
-    pub async fn whole_deliveries(&self, cursor: Cursor) -> Result<Option<Deliveries>, Stopped> {
+    /// while that is under way. The reader has waited `since` some time.
+    pub async fn whole_deliveries(
+        &self,
+        cursor: Cursor,
+        since: Instant,
+    ) -> Result<Option<Deliveries>, Stopped> {
         let mut batch = self.deliveries(cursor).await?;
         let end_of_gap = |it: &Delivery| match *it {
             Delivery::Gap(Gap::Lost { through, .. }) => Some(through),
             _ => None,
         };
-        match batch.iter().enumerate().find_map(|(index, it)| Some((index, end_of_gap(&it.0)?))) {
-            Some((0, through)) => return self.disk.past(cursor, through).await,
-            Some((index, _)) => batch.truncate(index),
-            None => {}
+        let gap = batch.iter().enumerate().find_map(|(at, it)| Some((at, end_of_gap(&it.0)?)));
+        let Some((0, through)) = gap else {
+            batch.truncate(gap.map_or(usize::MAX, |it| it.0));
+            return Ok(Some(batch));
+        };
+        // A gap that is not among these is newer than this call.
+        let unfound = self.disk.unfound(true).await;
+        let batch = self.disk.past(cursor, through).await?;
+        let end = batch.iter().flatten().next().and_then(|it| end_of_gap(&it.0));
+        let overlaps = |it: &&Range<_>| cursor.position < it.end && Some(it.start) < end;
+        let Some(after) = unfound.iter().find(overlaps).map(|it| it.start.max(cursor.position))
+        else {
+            return Ok(batch);
+        };
+        let answers = |(range, at): &(Range<_>, _)| range.contains(&after) && *at + FRESH >= since;
+        if lock(&self.demand.in_vain).iter().any(answers) {
+            return Ok(batch);
         }
-        Ok(Some(batch))
+        lock(&self.demand.again).insert(after);
+        self.demand.news_again.notify_one();
+        Ok(None)
+    }
+
+    /// Keeps the next stretch that a search has found, if any. Returns the position that it has got to.
+    async fn keep_found(&self, wanted: Range<Position>, records: Vec<Record>) -> Position {
+        let (start, end) = match (records.first(), records.last()) {
+            (Some(Record::Checkpoint(first)), Some(Record::Block(last))) => {
+                (first.position(), last.through())
+            }
+            _ => (wanted.end, wanted.end),
+        };
+        let passed_over = wanted.start..start;
+        if !passed_over.is_empty() {
+            lock(&self.demand.again).retain(|it| !passed_over.contains(it));
+            let mut in_vain = lock(&self.demand.in_vain);
+            in_vain.retain(|(it, _)| it.start < passed_over.start || it.end > passed_over.end);
+            in_vain.push((passed_over, Instant::now()));
+        }
+        self.disk.fill_past(wanted, records).await;
+        self.feed.send_modify(|_| {});
+        end
+    }
+
+    /// Searches once more for positions that were not found.
+    async fn search_again(&self, mut wanted: Range<Position>) {
+        while !wanted.is_empty() {
+            let stretch = lock(&self.peer).seek_past_again(Some(wanted.clone()));
+            match stretch {
+                Some(records) => wanted.start = self.keep_found(wanted.clone(), records).await,
+                None => sleep(LOOK.0).await,
+            }
+        }
+        lock(&self.peer).seek_past_again(None);
     }
 
     /// Says that a reader waits for that.
@@ -55,9 +115,8 @@ pub(crate) async fn keep(state: Arc<State>) {
             (wanted, peer.take_past())
         };
         match (wanted, stretch) {
-            (Some((_, through)), Some(records)) => {
-                state.disk.fill_past(through, records).await;
-                state.feed.send_modify(|_| {});
+            (Some((after, through)), Some(records)) => {
+                state.keep_found(after..through, records).await;
             }
             (Some(_), None) => sleep(LOOK.0).await,
             (None, _) if missing.is_some() => {
@@ -68,6 +127,29 @@ pub(crate) async fn keep(state: Arc<State>) {
                     tokio::select! { _ = feed.changed() => {}, () = state.demand.news.notified() => {} }
                 }
             }
+        }
+    }
+}
+
+/// Searches again for what the first search has not found.
+pub(crate) async fn keep_searching(state: Arc<State>) {
+    let (mut pause, mut due) = (PAUSE.0, Instant::now() + PAUSE.0);
+    loop {
+        tokio::select! { () = sleep_until(due) => {}, () = state.demand.news_again.notified() => {} }
+        let LogStats { has_unfound, is_archive, .. } = state.disk.stats();
+        let (is_due, asked) =
+            (Instant::now() >= due, std::mem::take(&mut *lock(&state.demand.again)));
+        let wants_all = is_due && has_unfound && (is_archive || lock(&state.peer).keeps_history());
+        if wants_all || !asked.is_empty() {
+            for range in state.disk.unfound(!wants_all).await {
+                if wants_all || asked.iter().any(|it| range.contains(it)) {
+                    state.search_again(range).await;
+                }
+            }
+        }
+        if is_due {
+            pause = if has_unfound { PAUSE.1.min(2 * pause) } else { PAUSE.0 };
+            due = Instant::now() + pause;
         }
     }
 }

@@ -125,7 +125,8 @@ impl State {
 
     async fn is_lost_after(&self, position: Position) -> Result<bool, Stopped> {
         // A stream judges its place again once what follows has been fetched.
-        let next = self.whole_deliveries(Cursor { position, late_reports: usize::MAX }).await?;
+        let cursor = Cursor { position, late_reports: usize::MAX };
+        let next = self.whole_deliveries(cursor, tokio::time::Instant::now()).await?;
         Ok(next.is_none_or(|it| matches!(it.front(), Some((Delivery::Gap(Gap::Lost { .. }), ..)))))
     }
 }

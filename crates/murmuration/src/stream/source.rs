@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use murmuration_core::Histories;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::node::State;
 use crate::stream::clock::Clock;
@@ -44,7 +45,7 @@ impl Source {
 
     /// Waits until the peer can [verify](State::verify) a place, and gives it with its history.
     pub async fn confirm(mut self, place: Bookmark) -> Result<Bookmark, Stopped> {
-        let mut live_since = None;
+        let (mut live_since, since) = (None, Instant::now());
         loop {
             let (head, stopped) = {
                 let feed = self.feed.borrow_and_update();
@@ -65,7 +66,7 @@ impl Source {
             // A peer that is behind may have a checkpoint still to come at its last position.
             let is_level = has_been_live_for(round * LIVE_LAG.0 + LIVE_LAG.1);
             let is_early = place.position == head && !is_level;
-            let is_unfetched = self.awaits_past(place.position).await?;
+            let is_unfetched = self.awaits_past(place.position, since).await?;
             match self.state.verify(place).await {
                 // Only the events that it has skipped can show whether this place is among them.
                 Ok(Verdict::Stands(_)) if is_unfetched || place.position > head => {}
@@ -99,12 +100,16 @@ impl Source {
         }
     }
 
-    /// A batch of what follows `cursor`, unless the peer has yet to fetch that.
-    async fn deliveries(&self, cursor: Cursor) -> Result<Option<Deliveries>, Stopped> {
+    /// A batch of what follows `cursor`, unless the peer has yet to fetch that. The reader has waited `since` then.
+    async fn deliveries(
+        &self,
+        cursor: Cursor,
+        since: Instant,
+    ) -> Result<Option<Deliveries>, Stopped> {
         if self.skips_past {
             return self.state.deliveries(cursor).await.map(Some);
         }
-        let batch = self.state.whole_deliveries(cursor).await?;
+        let batch = self.state.whole_deliveries(cursor, since).await?;
         if batch.is_none() {
             self.state.ask_for_past();
         }
@@ -112,9 +117,11 @@ impl Source {
     }
 
     /// Whether the peer has skipped what follows a position, and has yet to fetch it.
-    async fn awaits_past(&self, position: Position) -> Result<bool, Stopped> {
+    async fn awaits_past(&self, position: Position, since: Instant) -> Result<bool, Stopped> {
         let cursor = Cursor { position, late_reports: usize::MAX };
-        Ok(self.state.disk.stats().awaited.is_some() && self.deliveries(cursor).await?.is_none())
+        let stats = self.state.disk.stats();
+        let lacks_any = stats.awaited.is_some() || stats.has_unfound;
+        Ok(lacks_any && self.deliveries(cursor, since).await?.is_none())
     }
 
     fn sits_alone(&self) -> bool {
@@ -152,12 +159,13 @@ impl Source {
 
     /// Waits until something that stands follows `cursor`, which is at `place`, and returns a batch of it.
     pub async fn fetch(mut self, cursor: Cursor, place: Bookmark) -> Result<Batch, Stopped> {
+        let since = Instant::now();
         loop {
             let (head, stopped) = {
                 let feed = self.feed.borrow_and_update();
                 (feed.head, feed.stopped.clone())
             };
-            let mut deliveries = self.deliveries(cursor).await?.unwrap_or_default();
+            let mut deliveries = self.deliveries(cursor, since).await?.unwrap_or_default();
             // The log is synced a moment before the peer announces that.
             let mut passed = cursor;
             deliveries.retain(|(delivery, ..)| {

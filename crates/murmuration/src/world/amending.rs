@@ -118,7 +118,7 @@ impl Node {
     }
 
     /// Names the only peers that may vote, of which most must be members, and answers once that is sealed. Those
-    /// that it leaves out vote on until most of the named can.
+    /// that it leaves out vote on until enough of the named can.
     pub fn name_voters(
         &self,
         owner: &OwnerKey,

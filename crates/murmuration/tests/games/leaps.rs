@@ -116,6 +116,67 @@ fn history_outlasts_the_only_peer_that_had_it_although_no_reader_has_asked() {
     assert!(read(&bob, Bookmark::default(), end) == all);
 }
 
+/// The events that a new reader gets after a place and through a position, between its gaps.
+fn events(node: &Node, after: Bookmark, through: Position) -> Vec<Event> {
+    let (mut stream, mut events) = (node.subscribe(after), Vec::new());
+    stream.allow_gaps();
+    while stream.position() < through {
+        if let Delivery::Event(event) = next_item(&mut stream).unwrap() {
+            events.extend((event.position <= through).then_some(event));
+        }
+    }
+    events
+}
+
+/// Cat and Dan each have a part of what Bob has missed and the host has dropped. They are away when Bob comes back.
+#[test]
+fn a_lost_gap_is_never_final_and_a_reader_gets_what_its_holders_bring_back_in_any_order() {
+    let mut game = fast_world(10);
+    game.retention_bytes = 2 << 20;
+    let (ann, _) = aged_world(&game);
+    game.retention_bytes = 1 << 30;
+    let age = |stretches| {
+        for _ in 0..stretches {
+            pass_checkpoint(&ann);
+            ann.put_snapshot(ann.place(), "the state").wait().unwrap();
+            run_to(&ann, ann.status().round.0 + 70);
+        }
+    };
+    let visit = |name, stretches| {
+        let options = Options::join(&ann.ticket(), game.dir.path().join(name)).unwrap();
+        let node = game.run(options.clone());
+        answer(node.live()).unwrap();
+        age(1);
+        let start = ann.status().checkpoint.unwrap().position;
+        age(stretches);
+        let end = ann.status().checkpoint.unwrap().position;
+        let (own, place) = (events(&node, start.into(), end), node.place());
+        node.stop().wait();
+        until(|| (age(1), ann.stats().log.retained_after > place.position).1);
+        (options, place, own)
+    };
+    let (options, place, _) = visit("bob", 0);
+    let holders = [visit("cat", 1), visit("dan", 1)];
+    let end = ann.status().position;
+    let bob = game.run(options.clone());
+    let mut known = events(&bob, place, end);
+    bob.stop().wait();
+
+    for (holder, _, own) in holders.iter().rev() {
+        assert!(!own.is_empty() && own.iter().all(|it| !known.contains(it)));
+        let (bob, holder) = (game.run(options.clone()), game.run(holder.clone()));
+        answer(holder.live()).unwrap();
+        answer(bob.live()).unwrap();
+        let all = events(&bob, place, end);
+        assert!(own.iter().chain(&known).all(|it| all.contains(it)));
+        assert!(all.is_sorted_by(|a, b| a.position < b.position));
+        known = all;
+        [holder, bob].into_iter().for_each(|it| it.stop().wait());
+    }
+    assert!(options.data_dir.join("log/past/2").exists());
+    assert!(events(&game.run(options), place, end) == known);
+}
+
 /// A host, and the folder of a stopped peer that has fetched all that it had skipped.
 fn backfilled(game: &Game) -> (Node, Options) {
     let (ann, ticket) = aged_world(game);

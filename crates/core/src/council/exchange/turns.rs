@@ -33,7 +33,7 @@ impl Exchange {
     pub(super) fn review_turns(&mut self, net: &Net, ledger: &Ledger) {
         let council = &ledger.term(ledger.head + 1).council;
         let is_heard = |id| id == self.me || net.find(id).is_some_and(|it| net[it].alive);
-        self.takes_turns = ledger.tempo.allowed > 0
+        self.takes_turns = ledger.pace() > 0
             && takes_turns(net, council, LENIENCE)
             && council.hub_ids().all(is_heard);
     }

@@ -56,6 +56,11 @@ struct State {
     /// The rounds in which any run has voted, and those in which an earlier one has.
     voted: Rounds,
     voted_before: Rounds,
+    /// Whether it is off the roster until a round holds one of its nonces, which is then a return.
+    is_joining: bool,
+    /// The last round for which any run has published, and for which an earlier one has.
+    published: Round,
+    published_before: Round,
 }
 
 /// The seat's key, and each round's block for each nonce that it may hold.
@@ -84,6 +89,10 @@ impl State {
         rounds.into_iter().flatten().map(Round)
     }
 
+    fn is_listed(&self, head: Round) -> bool {
+        !self.is_joining || self.sealed[..head.since(START) as usize].iter().any(|&it| it > 0)
+    }
+
     fn check(&self) {
         let (log, mut last) = (self.log(), Memory::Blank);
         for round in
@@ -108,6 +117,10 @@ impl State {
             // One vote speaks for a whole quiet batch, with the memory of its first round.
             assert!(memory <= std::mem::replace(&mut last, memory));
         }
+        for head in log.head.into_iter().flat_map(|head| head.0..Rounds::BITS.into()).map(Round) {
+            let is_free = head >= self.published_before.max(log.on_trust);
+            assert!(is_free || !self.fence.may_publish(head), "too soon: {head:?}, {log:?}");
+        }
     }
 
     fn with(&self, change: impl FnOnce(&mut Self)) -> Self {
@@ -127,6 +140,8 @@ impl State {
     fn vote(&mut self) {
         let open: Rounds = self.open_rounds().map(|round| 1 << round.0).sum();
         self.voted |= open;
+        let head = self.log().head.filter(|&it| self.is_listed(it) && self.fence.may_publish(it));
+        self.published = self.published.max(head.map(|it| it + WINDOW).unwrap_or_default());
         self.logs.drain(..self.logs.len() - 1);
         self.backup.iter_mut().for_each(|backup| Arc::make_mut(backup).lacks |= open);
     }
@@ -137,7 +152,8 @@ impl State {
         let index = round.since(START) as usize - 1;
         let (block, last) =
             (&blocks[index][usize::from(self.sealed[index])], self.votes_through(round - 1));
-        let note = self.fence.on_block(block, last, *me);
+        let has_returned = self.is_listed(round) && !self.is_listed(round - 1);
+        let note = self.fence.on_block(block, (last, has_returned), *me);
         self.append(|log| log.entries.extend(note.map(entry)));
         let is_greeted = u64::from(self.sealed[index]) == self.fence.nonce;
         assert!(self.fence.is_known() || !is_greeted, "stuck: it missed its own nonce");
@@ -162,6 +178,7 @@ impl State {
         let nonce = self.fence.nonce + 1;
         (self.fence, self.logs, self.voted_before) =
             (Fence::new(nonce), vec![log.clone()], self.voted);
+        self.published_before = self.published;
         for &entry in &log.entries {
             match entry {
                 Entry::Memory(round) => self.fence.recover(&NoteKind::Memory(Round(round.into()))),
@@ -219,7 +236,7 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
             let rules = (&Default::default(), Scheme::Insecure);
             let join = Application::new(rules, who, contact(who), round, run.into());
             match is_joining {
-                true => parcel(other, (round, Slot(0), 0), Change::Join(Box::new(join))),
+                true => parcel(other, (round, Slot(0), 0), Change::Return(Box::new(join))),
                 false => parcel(who, (round, Slot(0), 0), Change::Hello(run.into())),
             }
         };
@@ -247,6 +264,9 @@ fn every_vote_tells_the_truth(size: (u64, Run)) {
         backup: None,
         voted: 0,
         voted_before: 0,
+        is_joining: false,
+        published: Round(0),
+        published_before: Round(0),
     };
     let founder = newcomer.with(|it| {
         it.fence.lift();
@@ -254,8 +274,11 @@ fn every_vote_tells_the_truth(size: (u64, Run)) {
     });
     for (is_joining, is_shrinking) in [(false, false), (false, true), (true, false), (true, true)] {
         let blocks = blocks(size, is_joining);
-        let mut queue =
-            VecDeque::from([&newcomer, &founder].map(|it| State { is_shrinking, ..it.clone() }));
+        let mut queue = VecDeque::from([&newcomer, &founder].map(|it| State {
+            is_shrinking,
+            is_joining,
+            ..it.clone()
+        }));
         let mut seen = BTreeSet::from_iter(queue.iter().cloned());
         while let Some(state) = queue.pop_front() {
             state.check();

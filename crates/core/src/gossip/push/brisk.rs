@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Ball, Gossip};
+use super::{Ball, Gossip, SecondCopy};
 use crate::chain::parcel::Parcel;
 use crate::net::Net;
 use crate::net::link::LinkId;
@@ -15,7 +15,7 @@ use crate::net::pacer::{PACKET_OVERHEAD_BYTES, RELAY_BACKLOG, SPARE_BACKLOG};
 use crate::net::uplink::unpack_rate;
 use crate::params;
 use crate::types::Time;
-use crate::wire::Frame;
+use crate::wire::{Frame, Message};
 
 /// A parcel goes twice if this share of packets has lately been lost, and its publisher's take under this share of the line.
 /// Among four, one lost heartbeat then counts for 20 s.
@@ -67,15 +67,36 @@ impl Gossip {
         if let Some(helpers) = self.helpers(net, parcel.bytes.len()) {
             helpers.into_iter().for_each(|id| post(net, id, params::balls(members), &parcel));
         } else if post_to_all(net, &parcel, &[], RELAY_BACKLOG) {
-            let copied = self.bytes_per_s.own * net.neighbours.len() as f64;
-            let share = copied / net.uplink.bytes_per_s();
-            if net.mean_loss() > LOSSY && share < IDLE_SHARE {
-                self.second_copies.push_back((net.now + SECOND_COPY_AFTER, parcel.clone()));
-            }
+            self.plan_copy(net, self.bytes_per_s.own, SecondCopy::Parcel(parcel.clone()));
         } else {
             return self.push(net, &parcel, members);
         }
         self.follow_up(net, &parcel, self.relays.clone());
+    }
+
+    /// Sends everyone a guest's parcel that only this peer has, as its author would a plain one.
+    pub fn push_placed(&mut self, net: &mut Net, parcel: Arc<Parcel>, members: usize) {
+        if post_to_all(net, &parcel, &[], SPARE_BACKLOG) {
+            self.plan_copy(net, self.bytes_per_s.all, SecondCopy::Parcel(parcel));
+        } else {
+            let ball = Ball { parcel: &parcel, reach: params::balls(members) / 2, members };
+            self.push_ball(net, ball, usize::MAX, &[]);
+        }
+    }
+
+    /// Sends a message at once, and a second copy where packets are lost.
+    pub fn send_surely(&mut self, net: &mut Net, id: LinkId, message: Message) {
+        net.post(id, &Frame::Message(message.clone()));
+        net.flush(id);
+        self.plan_copy(net, self.bytes_per_s.all, SecondCopy::Message(net[id].peer, message));
+    }
+
+    /// Has a copy follow where packets are lost, if the line has room for a `stream` of so many bytes a second to everyone.
+    fn plan_copy(&mut self, net: &Net, stream: f64, copy: SecondCopy) {
+        let share = stream * net.neighbours.len() as f64 / net.uplink.bytes_per_s();
+        if net.mean_loss() > LOSSY && share < IDLE_SHARE {
+            self.second_copies.push_back((net.now + SECOND_COPY_AFTER, copy));
+        }
     }
 
     /// When it next has a second copy to send.
@@ -84,8 +105,11 @@ impl Gossip {
     }
 
     pub(super) fn send_second_copies(&mut self, net: &mut Net) {
-        while let Some((_, parcel)) = self.second_copies.pop_front_if(|it| it.0 <= net.now) {
-            post_to_all(net, &parcel, &[], SPARE_BACKLOG);
+        while let Some((_, copy)) = self.second_copies.pop_front_if(|it| it.0 <= net.now) {
+            match copy {
+                SecondCopy::Parcel(parcel) => _ = post_to_all(net, &parcel, &[], SPARE_BACKLOG),
+                SecondCopy::Message(to, message) => net.send_message(to, None, message),
+            }
         }
     }
 

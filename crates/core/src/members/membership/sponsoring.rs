@@ -43,29 +43,30 @@ fn join_chance(net: &Net, ledger: &Ledger) -> f64 {
 }
 
 impl Membership {
-    /// Takes an application that came at the time `since`. Returns the change to publish, unless that must wait.
+    /// Takes a join or a return that was asked for at the time `since`. Gives it back to publish, unless it must wait.
     pub fn sponsor(
         &mut self,
         cx: &Context,
         ledger: &Ledger,
-        (application, since): (Application, Time),
+        (join, since): (Change, Time),
     ) -> Option<Change> {
+        let application = join.application()?;
         let (net, id) = (&cx.net, application.contact.id);
         // A suspect's application is its answer, and adds no voter.
         let is_voter = ledger.roster.find(id).is_some_and(|(_, it)| it.is_voter());
         if application.vote_key.is_some() && !is_voter && ledger.roster.has_few_voters() {
             self.sponsored.retain(|_, (_, then)| net.now.since(*then) < net.time_to_seal());
             let earlier = self.sponsored.values().map(|it| &it.0);
-            let coming = Vec::from_iter(earlier.chain([&application]).cloned());
+            let coming = Vec::from_iter(earlier.chain([application]).cloned());
             if !next_council::may_stop(net, ledger, cx.me, (&coming, since)) {
                 self.holding_back = None;
             } else if self.holds_on(cx, (coming, since)) {
-                self.held_back.entry(id).or_insert((application, since));
+                self.held_back.entry(id).or_insert((join, since));
                 return None;
             }
             self.sponsored.insert(id, (application.clone(), net.now));
         }
-        Some(Change::Join(application.into()))
+        Some(join)
     }
 
     /// Whether the silent may yet be evicted. A seat that is heard and never able must not keep everyone out.
@@ -86,9 +87,9 @@ impl Membership {
     /// The applications that need wait no longer. One that has waited in vain is dropped, and its peer applies again.
     pub(super) fn release_applications(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         self.review_wait(cx, ledger);
-        let is_wanted = |(application, since): &(Application, Time)| {
+        let is_wanted = |(join, since): &(Change, Time)| {
             cx.net.now.since(*since) < cx.net.duration(timeouts::HEAR_EVERYONE)
-                && ledger.roster.has_use_for(application)
+                && join.application().is_some_and(|it| ledger.roster.has_use_for(it))
         };
         let all = std::mem::take(&mut self.held_back).into_values();
         all.filter(is_wanted).filter_map(|it| self.sponsor(cx, ledger, it)).collect()
@@ -109,7 +110,7 @@ mod tests {
             (Ledger::of(members.try_into().unwrap()), Rng::with_seed(crowd as u64));
         let mut chance = || {
             let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
-            net.budget.review_interval(128 * u8::from(is_busy), Duration::ZERO, (0.0, 1.0));
+            net.budget.review_interval(&[(0, 128 * u8::from(is_busy))], Duration::ZERO, (0.0, 1.0));
             let others = (1..crowd).filter(|_| rng.usize(..members) < NEIGHBOURS).count();
             (0..=others.min(127)).for_each(|it| _ = net.open(PeerId([128 + it as u8; 32])));
             join_chance(&net, &ledger).min(1.0)

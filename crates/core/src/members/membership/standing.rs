@@ -133,7 +133,8 @@ impl Membership {
         if live {
             changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
         }
-        if live || cause == Cause::Rejoining {
+        // One that has just returned is live before its fence.
+        if (live || cause == Cause::Rejoining) && fence.is_passed(ledger.head) {
             changes.extend(self.own_change(
                 net,
                 ledger,
@@ -201,8 +202,8 @@ impl Membership {
         let is_suspected = ledger.roster.find(cx.me).is_some_and(|(_, me)| me.suspected.is_some());
         // A quiet world would seal the last rounds before the fence only with the rest of their batch.
         let ends_a_lull = window.is_quiet(ledger.head + 1)
-            && !fence.may_publish(ledger.head)
-            && fence.may_publish(ledger.head + QUIET_BATCH);
+            && !fence.is_passed(ledger.head)
+            && fence.is_passed(ledger.head + QUIET_BATCH);
         // A hello for the last open round comes too late if the neighbours have gone past that.
         let is_level = head_elsewhere <= ledger.head
             || (head_elsewhere <= ledger.head + WINDOW / 2 && soon <= window.last());

@@ -1,13 +1,14 @@
 //! How a world that is short of processor time does less work: its publishers skip some rounds of each batch.
 //!
 //! Much of a large world's work is for each round with events: reports, drafts, votes, certificates, syncs and a
-//! parcel from each publisher. Empty rounds [ride along](crate::order::ballot) for nothing. Rounds are skipped in a
+//! parcel from each publisher. Empty rounds [ride along](crate::council::ballot) for nothing. Rounds are skipped in a
 //! fixed order, first the odd ones and then every fourth, so a peer that skips more uses only rounds that the others
 //! use too. No promise needs agreement on the number, but one publisher is enough to keep a round in use.
 //!
 //! The control is by delay, and proportional. Each peer skips the median of its neighbours' numbers. Its own number is
 //! the one that its wait for the processor calls for, or a little under that median if that is more. So peers agree, the
-//! world follows its median voter, and a minority cannot move it. Paths play no part. Journal 5200 has the runs behind the numbers.
+//! world follows its median voter. A minority moves it only if most peers find over a sixth of their neighbours starved, which
+//! costs the others under two rounds and spares those seconds. Journals 5200 and 7201 have the runs behind the numbers.
 
 use crate::params::QUIET_BATCH;
 use crate::types::Round;
@@ -24,6 +25,8 @@ const MARGINS: (f64, f64) = (2.0, 4.0);
 const FALL: (f64, f64) = (0.04, 6.0);
 /// A heartbeat gives the number in these parts of a round.
 const PARTS: f64 = 16.0;
+/// What a peer wants that needs all the relief there is.
+pub(crate) const MOST_WANTED: u8 = ((BATCH - BATCH / LONGEST_STRIDE as f64) * PARTS) as u8;
 /// A stream that is this many times its mean over so many rounds, and has so many bytes more in a round, has leapt.
 const LEAP: (f64, f64, f64) = (2.5, 32.0, 2000.0);
 /// A stream of fewer bytes in a round is too light for that to matter.
@@ -37,6 +40,8 @@ const OWN_WAIT_PER_BYTE: f64 = 6e-7;
 pub(crate) struct Pace {
     /// What the median neighbour [wants](Interval::wanted).
     pub usual: u8,
+    /// Whether so many neighbours are starved that the world should spare them.
+    pub many_starve: bool,
     /// How long work waits here, in rounds.
     pub wait_rounds: f64,
     /// What is published in a round, and the most that one round may hold.
@@ -61,7 +66,7 @@ fn called_for(wait_rounds: f64) -> f64 {
 
 impl Interval {
     /// Call this once a round.
-    pub fn review(&mut self, Pace { usual, wait_rounds, bytes, most_bytes }: Pace) {
+    pub fn review(&mut self, Pace { usual, many_starve, wait_rounds, bytes, most_bytes }: Pace) {
         // A queue takes a second to grow, and drains slowly. So as in TCP's slow start, a new load gets half the rounds
         // at the first sign of one.
         let is_new = bytes > (LEAP.0 * self.mean_bytes + LEAP.2).max(LEAST_LEAP_BYTES);
@@ -73,6 +78,9 @@ impl Interval {
         let usual = f64::from(usual) / PARTS;
         let excess = (usual - called_for(MARGINS.0 * wait_rounds)).clamp(0.0, FALL.1);
         self.wanted = ((usual - FALL.0 * excess).max(least) * PARTS) as u8;
+        // Such a wish is just under a starved peer's own, so that it cannot spread unless most peers have it.
+        self.wanted =
+            self.wanted.max(u8::from(many_starve && most_bytes > 0.0) * (MOST_WANTED - 1));
         let strides = [2.0, 4.0].into_iter().filter(|it| it * bytes < most_bytes);
         let most = strides.map(|it| BATCH / it).sum();
         self.skipped = usual.min(most).round() as u64;
@@ -122,7 +130,8 @@ mod tests {
     use crate::types::rng::Rng;
     use crate::types::stats::quantile;
 
-    const LOAD: Pace = Pace { usual: 0, wait_rounds: 0.0, bytes: 30e3, most_bytes: 250e3 };
+    const LOAD: Pace =
+        Pace { usual: 0, many_starve: false, wait_rounds: 0.0, bytes: 30e3, most_bytes: 250e3 };
 
     /// What the first of 18 honest peers skips in each round, beside eight that claim `lie`. All share a machine whose
     /// load is `demand` if no round is skipped, and whose queue shows a second later.
@@ -161,16 +170,18 @@ mod tests {
     #[test]
     fn a_new_load_gets_half_the_rounds_at_the_first_sign_of_a_queue_and_all_of_them_on_idle_machines()
      {
-        let most_skipped = |bytes, wait_rounds| {
+        let skipped = |bytes, wait_rounds| {
             let mut interval = Interval::default();
             let review = |_| {
                 interval.review(Pace { usual: interval.wanted(), wait_rounds, bytes, ..LOAD });
                 interval.skipped
             };
-            (0..50).map(review).max().unwrap()
+            Vec::from_iter((0..100).map(review))
         };
         // What the median simulated peer sees, among 240 on one machine and with a machine of its own.
-        assert_eq!([most_skipped(7600.0, 0.0095), most_skipped(24e3, 0.01)], [8, 0]);
+        let (queued, idle) = (skipped(7600.0, 0.0095), skipped(24e3, 0.01));
+        assert!(queued[1..12] == [8; 11] && queued[60..] == [2; 40], "{queued:?}");
+        assert_eq!(idle, [0; 100]);
         for lie in [0, u8::MAX] {
             assert!(run(1, lie, |_| 0.5).iter().all(|&it| it == 0));
         }

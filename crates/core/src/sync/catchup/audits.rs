@@ -32,7 +32,7 @@ impl Catchup {
         }
         // Other contacts may not be the same at the next start.
         if self.roots.lists_contacts_that_stay(self.origin) {
-            self.audit.log(cx, own);
+            self.audit.log(cx);
         }
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use super::Catchup;
 use crate::chain::ledger::Ledger;
-use crate::gossip::neighbours::votes;
 use crate::gossip::push::bulk_cost;
 use crate::net::Net;
 use crate::net::links::unrouted;
+use crate::net::neighbours::votes;
 use crate::sync::fetch::{MAX_SERVERS, Source};
 use crate::types::{Contact, Round};
 

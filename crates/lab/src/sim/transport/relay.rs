@@ -1,5 +1,5 @@
 //! What relays say and carry, after `relay.rs` in the library's transport, which gives the reasons
-//! for these numbers.
+//! for these numbers. Its token buckets are modelled as fixed periods (journal 7600).
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;

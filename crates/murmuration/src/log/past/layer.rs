@@ -1,0 +1,140 @@
+//! One log of fetched history. It holds no vote and no key, so an unsound end is dropped and fetched again. The rest
+//! may be the world's last copy.
+
+use std::ops::Range;
+
+use murmuration_core::{Gap, Position, Record};
+
+use super::Looked;
+use crate::LogError;
+use crate::disk::secret_file::if_present;
+use crate::log::segment::Segment;
+use crate::log::{Files, Log};
+use crate::seam::Disk;
+
+pub(super) struct Layer {
+    files: Files,
+    /// It has no folder until there is something to keep.
+    pub log: Option<Log>,
+}
+
+impl Layer {
+    pub fn open(files: Files, first: &Log) -> Result<Self, LogError> {
+        let mut layer = Self { files, log: None };
+        layer.reopen(first)?;
+        Ok(layer)
+    }
+
+    /// Opens the longest part that is sound, and that the `first` log reaches.
+    fn reopen(&mut self, first: &Log) -> Result<(), LogError> {
+        self.log = None;
+        while let Some(&last) = self.numbers()?.last() {
+            match Log::open(Box::new(self.files.again()), first.writer, u64::MAX) {
+                Ok((log, _)) => {
+                    // A repair or a restored backup may have taken the first log back.
+                    let is_beyond = |it: &&Segment| {
+                        it.spans.last().is_some_and(|it| it.head.position > first.head())
+                    };
+                    let Some(from) = log.segments.iter().find(is_beyond).map(|it| it.number) else {
+                        self.log = Some(log);
+                        break;
+                    };
+                    drop(log);
+                    self.remove_from(from)?;
+                }
+                Err(LogError::OtherPeer { .. }) => self.remove_from(0)?,
+                Err(LogError::Damaged { segment, problem, .. }) => {
+                    tracing::warn!(
+                        segment,
+                        problem,
+                        "`log/past` is damaged, so its end is fetched again"
+                    );
+                    self.remove_from(segment.min(last))?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn numbers(&mut self) -> Result<Vec<u64>, LogError> {
+        let files = if_present(self.files.segments())?.unwrap_or_default();
+        let mut numbers = Vec::from_iter(files.into_iter().map(|(number, _)| number));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Newest first, so that a crash leaves no hole.
+    pub fn remove_from(&mut self, first: u64) -> Result<(), LogError> {
+        self.log = None;
+        let mut doomed = self.numbers()?.into_iter().rev().take_while(|&it| it >= first);
+        Ok(doomed.try_for_each(|it| self.files.remove(it))?)
+    }
+
+    pub fn head(&self) -> Position {
+        self.log.as_ref().map(Log::head).unwrap_or_default()
+    }
+
+    /// The position through which it has dropped what it had.
+    pub fn dropped(&self) -> Position {
+        let Some(log) = &self.log else { return Position(0) };
+        let first_hole = log.holes().next().map(|it| it.start);
+        first_hole.unwrap_or(log.head()).min(log.stats().retained_after)
+    }
+
+    /// The positions whose events it has, in order.
+    pub fn runs(&self) -> impl Iterator<Item = Range<Position>> {
+        let holes = || self.log.iter().flat_map(Log::holes);
+        let starts = [self.dropped()].into_iter().chain(holes().map(|it| it.end));
+        let ends = holes().map(|it| it.start).chain([self.head()]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty())
+    }
+
+    /// Appends a stretch, after a gap if that begins past the head. With no records, the gap goes `through` a position.
+    pub fn fill(
+        &mut self,
+        first: &Log,
+        through: Position,
+        mut records: Vec<Record>,
+    ) -> Result<(), LogError> {
+        let log = match &mut self.log {
+            Some(log) => log,
+            none => {
+                self.files.create_dir()?;
+                none.insert(Log::open(Box::new(self.files.again()), first.writer, u64::MAX)?.0)
+            }
+        };
+        let (after, reached) = (log.head(), log.head.round);
+        let start = match records.first() {
+            Some(Record::Checkpoint(it)) => it.position(),
+            _ => through,
+        };
+        // A crash may have left the start of this very stretch.
+        records.retain(|it| match it {
+            Record::Checkpoint(it) => Some(it.round()) >= reached,
+            Record::Block(it) => Some(it.round()) > reached,
+            _ => false,
+        });
+        if start > after {
+            records.insert(0, Record::Gap(Gap::Lost { after, through: start }));
+        }
+        log.commit(&records)?;
+        log.settle()
+    }
+
+    /// Reads from it, unless it has nothing. A damaged end goes, and is fetched again.
+    pub fn look<T>(
+        &mut self,
+        first: &Log,
+        read: impl Fn(&mut Log) -> Result<T, LogError>,
+    ) -> Looked<Option<T>> {
+        match self.log.as_mut().map(|log| log.look(read)) {
+            None => Ok(Ok(None)),
+            Some(Err(LogError::Damaged { segment, .. })) => {
+                self.remove_from(segment)?;
+                self.reopen(first).map(|()| Ok(None))
+            }
+            Some(looked) => Ok(looked?.map(Some)),
+        }
+    }
+}
