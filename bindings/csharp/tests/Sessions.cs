@@ -63,6 +63,8 @@ static class Sessions
             bob?.Peer.Dispose();
             bob = new Session(new Peer(new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0", Ticket = ann.Peer.Ticket }));
             Until(() => bob.Update() != null && bob.IsReady);
+            // A frame predicts only so many of the moves that the last session left waiting.
+            Until(() => bob.Update() != null && Paid(bob.Predicted, bob.Account).Length == coins);
             while (coins < 100 * (life + 1))
             {
                 bob.Update();
