@@ -128,7 +128,8 @@ impl Change {
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
             Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
-            Tempo(_) | End(_) | Name(_) | Return(_) => LedgerVersion::V3,
+            Tempo(_) | End(_) | Name(_) => LedgerVersion::V3,
+            Return(_) => LedgerVersion::V4,
         }
     }
 

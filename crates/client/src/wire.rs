@@ -22,8 +22,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, Pass};
 
 /// The newest version of these messages. A gateway names the first that can follow its world, so as to stop an older client
-/// of topics, which has no ledger to tell it. That is 2 from ledger version 2 on, and 3 in a world founded with a module.
-pub const VERSION: u32 = 3;
+/// of topics, which has no ledger to tell it. That is 2 from ledger version 2 on, 3 in a world founded with a module,
+/// and 4 from ledger version 4 on, where a module may have ABI 2.
+pub const VERSION: u32 = 4;
 /// A gateway names its head this often. With the client's patience, it sets how soon a stall is noticed.
 pub const BEAT: Duration = Duration::from_millis(400);
 /// A client replaces a gateway that has missed three beats. One lost packet can hold up two, across the globe.

@@ -79,6 +79,8 @@ layout! {
     inside: gate.latest_certificates;
     V3: ;
     inside: ;
+    V4: ;
+    inside: ;
 }
 
 impl Ledger {

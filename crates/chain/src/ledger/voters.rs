@@ -1,9 +1,9 @@
 //! The named voters, and the handover when the owner names others.
 //!
 //! A naming changes at once who may join with a vote key. The voters that it leaves out sit on until most of the named
-//! can vote, and those bear as many liars as the whole list or the present voters do. They are then dismissed like any
-//! leaver. So no list can leave the world without a council, or with a weaker one than the owner has chosen, and
-//! every change of the council is one that joins and leaves could have made.
+//! can vote and, from version 4, those bear as many liars as the whole list or the present voters do. They are then
+//! dismissed like any leaver. So no list can leave the world without a council, or with a weaker one than the owner has
+//! chosen, and every change of the council is one that joins and leaves could have made.
 
 use std::sync::Arc;
 
@@ -114,7 +114,9 @@ impl Ledger {
         let is_ready = |id: &&PeerId| self.roster.find(**id).is_some_and(|it| it.1.is_candidate());
         let ready = named.iter().filter(is_ready).count();
         let to_bear = self.succession.liars_among(named.len().min(self.roster.voters().count()));
-        if 2 * ready > named.len() && self.succession.liars_among(ready) >= to_bear {
+        let bear_enough =
+            self.version() < LedgerVersion::V4 || self.succession.liars_among(ready) >= to_bear;
+        if 2 * ready > named.len() && bear_enough {
             Arc::make_mut(&mut self.roster)
                 .dismiss_all(self.head, |_, it| it.is_voter() && !named.contains(&it.contact.id));
         }

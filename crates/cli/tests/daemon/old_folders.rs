@@ -104,7 +104,7 @@ fn opens(format: u32, ledger_version: u32) {
     assert_eq!(founder.status()["ledger_version"], ledger_version);
     let guest = world.start("guest", &format!("--trust-folder --join {}", founder.contact));
     accepted(&guest, b"today");
-    wait_for(&founder, "ledger_version", 3);
+    wait_for(&founder, "ledger_version", 4);
     assert_same_stream(&world, &founder);
     assert_eq!(founder.get("/v1/snapshot").body, format!("the state at {}", last - 1).as_bytes());
     assert_eq!(payload(&founder.items("cursor=game").next().unwrap()), b"today");
@@ -118,7 +118,7 @@ fn opens(format: u32, ledger_version: u32) {
     let replayer =
         world.start("new", &format!("--join {} --trust {first}", founder.contact)).live();
     assert_same_stream(&world, &replayer);
-    assert_eq!(replayer.status()["ledger_version"], 3);
+    assert_eq!(replayer.status()["ledger_version"], 4);
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Gateway {
             seed,
             now,
             gate: Gate::new(world),
-            version: if world.module().is_some() { VERSION } else { 1 },
+            version: if world.module().is_some() { 3 } else { 1 },
             standing: (Standing::default(), frame(&Reply::Standing(Box::default()))),
             refer_anew_at: now,
             heads: Heads::default(),
@@ -170,8 +170,13 @@ impl Gateway {
 
     /// Says which version the member's ledger has. Clients must say hello again if that turns older ones away.
     pub fn handle_ledger_version(&mut self, ledger: LedgerVersion) {
-        if ledger >= LedgerVersion::V2 && self.version < 2 {
-            self.version = 2;
+        let needed = match ledger {
+            LedgerVersion::V0 | LedgerVersion::V1 => 1,
+            LedgerVersion::V2 | LedgerVersion::V3 => 2,
+            _ => VERSION,
+        };
+        if self.version < needed {
+            self.version = needed;
             self.outputs.extend(std::mem::take(&mut self.guests).into_keys().map(Output::Close));
             self.queue.clear();
         }

@@ -7,16 +7,17 @@ use super::{Lone, Replica};
 use crate::context::Context;
 use crate::params::{TENDERED, WINDOW};
 use crate::timeouts::Timeout;
-use crate::types::{PeerId, Round, Time};
+use crate::types::{LedgerVersion, PeerId, Round, Time};
 
 /// No more rounds with parcels than this are voted on in a round trip. The other rounds of a tender allow for the
 /// end of a period, and for jitter.
 const ROUNDS_PER_TRIP: usize = TENDERED as usize - 2;
 
 impl Replica {
-    /// The [only voter](Self::only_voter) of a world with a tempo.
+    /// The [only voter](Self::only_voter) of a world with a tempo. Before ledger version 4, a member may know no tenders.
     pub fn lone_voter(&self, cx: &Context) -> Option<PeerId> {
-        (self.ledger.pace() > 0).then(|| self.only_voter(cx))?
+        let has_tenders = self.ledger.version() >= LedgerVersion::V4;
+        (has_tenders && self.ledger.pace() > 0).then(|| self.only_voter(cx))?
     }
 
     /// The only voter of a world with guests. A founder whose guests have yet to be seated is none.
