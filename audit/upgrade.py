@@ -106,6 +106,8 @@ class Peer:
                     items = self.world.story[: item["through"]]
                     continue
                 item.pop("place", None)  # An old daemon gives only its parts.
+                if item["type"] == "presence":
+                    item.pop("timestamp", None)  # An old daemon leaves it out.
                 assert item["type"] != "gap" or item["reason"] == "late", item
                 items += [item] if item["type"] in ("event", "presence") else []
         return items

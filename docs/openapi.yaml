@@ -511,7 +511,7 @@ paths:
       description: |
         Answers once the move has had its turn, and `/v1/state` includes it. A move is an event, so its errors and
         keys are those of `POST /v1/events`: after 504 or a broken connection, repeat the call with the same
-        `Idempotency-Key`, and the move has one turn. In a game with topics, the daemon plays in the first.
+        `Idempotency-Key`, and the move has one turn. In a game with topics, it is made in the one that `/v1/state` shows.
         A move that the allowances put off is made again as a new event, up to 20 times, and the answer is that of the last.
       parameters:
         - name: after
@@ -547,7 +547,7 @@ paths:
           content: *error
         "503": { $ref: "#/components/responses/GameWaits" }
         "504":
-          description: "`unknown`: the move may have its turn, or has had it with an outcome that the peer has yet to compute."
+          description: "`unknown`: the move may have its turn, or has had it with an outcome that the peer has yet to compute. With the `cause` `lost`, the peer has skipped or lost that outcome, and a repeat will not help."
           content: *error
 
   /v1/state:
@@ -638,7 +638,7 @@ paths:
         An endless stream of JSON lines, which `docs/game-layer.md` lists. `changed` names the entries to read again,
         and after `loaded` or `patched` any may have changed. A `heartbeat` comes after 5 s of silence.
 
-        To resume, at any peer, ask again with `after` set to the last `cursor`. No line with a cursor comes twice. A peer
+        To resume, at any peer, ask again with `after` set to the last `cursor`. That stream begins with `loaded`, and no line with a cursor comes twice. A peer
         keeps ten minutes or 16 MiB of news, and after a restart that of its last few snapshots. If it lacks some that follows the cursor, or a recovery
         or a rescue has given the cursor up, the stream says `{"type": "gap", "reason": "lost"}` and ends. Read `/v1/state`, and resume after its `cursor`.
       parameters:
@@ -1311,7 +1311,7 @@ components:
         error: { type: string, description: "A stable code for programs, from `docs/errors.md`." }
         message: { type: string, description: What happened and what to do about it. }
         retry_after_ms: { $ref: "#/components/schemas/Count" }
-        cause: { type: string, description: "With `stopped`, the code of what stopped the peer." }
+        cause: { type: string, description: "With `stopped`, the code of what stopped the peer. With a move's `unknown`, it may be `lost`." }
         stands: { $ref: "#/components/schemas/Position" }
         generation: { $ref: "#/components/schemas/Generation" }
         through: { type: integer, minimum: 0, description: "With `lost`, the position from which on a snapshot makes up for it. With a ban's `bad_request`, the date through which it must be signed, in milliseconds since 1970." }
@@ -1328,7 +1328,7 @@ components:
       type: object
       required: [ok, reason, position]
       properties:
-        ok: { type: [boolean, "null"], description: "Whether the rules took it. It is null if a repeated call comes so late that the peer no longer knows." }
+        ok: { type: boolean, description: "Whether the rules took it." }
         reason: { type: [string, "null"], description: Why not. }
         position: { $ref: "#/components/schemas/Position" }
         id: { $ref: "#/components/schemas/EventId" }
@@ -1480,9 +1480,10 @@ components:
     Presence:
       description: A player joined or left. Only a world made with `--presence` has these.
       type: object
-      required: [type, position, place, history, checksum, time_ms, peer, joined]
+      required: [type, position, place, history, checksum, timestamp, time_ms, peer, joined]
       properties:
         type: { const: presence }
+        timestamp: { type: integer, minimum: 0, description: "Logical time." }
         place: { $ref: "#/components/schemas/Place" }
         checksum: { $ref: "#/components/schemas/Checksum" }
         position: { $ref: "#/components/schemas/Position" }

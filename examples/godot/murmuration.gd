@@ -32,6 +32,7 @@ func _ready():
 
 # Makes a move exactly once: `var outcome = yield(game.play(["claim", 7]), "completed")`.
 # The outcome has `ok`, `reason` and `position`. If the daemon turns the call down, `ok` is false and it has an `error`.
+# If the daemon has lost the outcome, `ok` is null.
 func play(move):
 	var key = "Idempotency-Key: " + Crypto.new().generate_random_bytes(16).hex_encode()
 	return _decide("/v1/moves", move, [key])
@@ -45,7 +46,7 @@ func commit(showdown: String, value):
 func _decide(path: String, body, headers: Array):
 	var answer = yield(_ask(HTTPClient.METHOD_POST, path, JSON.print(body), headers), "completed")
 	if answer.status >= 400:
-		return {"ok": false, "reason": answer.json.message, "error": answer.json.error}
+		return {"ok": null if answer.status == 504 else false, "reason": answer.json.message, "error": answer.json.error}
 	return answer.json if answer.json else {"ok": true}
 
 
@@ -125,7 +126,7 @@ func _ask(method: int, path: String, body = "", headers = []):
 		var http = yield(_open(method, path, body, headers), "completed")
 		var json = yield(_read_all(http), "completed") if http else null
 		var status = http.get_response_code() if http else 0
-		if status == 204 or (json and not status in [429, 503, 504]):
+		if status == 204 or (json and (not status in [429, 503, 504] or json.get("cause") == "lost")):
 			return {"status": status, "json": json}
 		yield(_pause(), "completed")
 

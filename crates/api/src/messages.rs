@@ -300,6 +300,10 @@ impl From<murmuration::Desync> for DesyncReport {
 
 /// The names in a path into a game's state, such as `land/7`. It is a JSON pointer, whose first slash may be left out.
 pub fn state_path(text: &str) -> Vec<String> {
-    let parts = text.strip_prefix('/').unwrap_or(text).split_terminator('/');
-    parts.map(|it| it.replace("~1", "/").replace("~0", "~")).collect()
+    let names = Some(text.strip_prefix('/').unwrap_or(text)).filter(|it| !it.is_empty());
+    names
+        .into_iter()
+        .flat_map(|it| it.split('/'))
+        .map(|it| it.replace("~1", "/").replace("~0", "~"))
+        .collect()
 }

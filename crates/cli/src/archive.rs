@@ -33,10 +33,13 @@ impl Archive {
 
     /// The position of the newest snapshot up to one.
     pub fn newest(&self, at_most: Position) -> Option<Position> {
-        let names = fs::read_dir(&self.0)
-            .ok()?
-            .filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-        names.map(Position).filter(|it| *it <= at_most).max()
+        self.positions().filter(|it| *it <= at_most).max()
+    }
+
+    /// Those of all its snapshots, in any order.
+    pub fn positions(&self) -> impl Iterator<Item = Position> + use<> {
+        let files = fs::read_dir(&self.0).into_iter().flatten();
+        files.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok()).map(Position)
     }
 
     /// A snapshot with its place, unless its file is damaged.

@@ -3,11 +3,9 @@
 //! The lines that follow a position are numbered from 1: first those of the timers that fire, and then those of the next
 //! event. Every peer gets the same, so a position and a number name one line for good.
 
-use std::io::Write;
 use std::str::FromStr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use murmuration_chain::types::Position;
 use murmuration_chain::types::codec::prefix;
 use murmuration_client::{Bookmark, Delivery, Item};
@@ -15,8 +13,8 @@ use murmuration_module::{Entry, Field, State};
 
 use crate::envelope::pack;
 use crate::replica::Head;
-use crate::script::{Advance, Replay};
-use crate::{GameError, News};
+use crate::script::{Advance, Passed, Replay};
+use crate::{GameError, Line, News};
 
 const OTHER_HISTORY: GameError = GameError::NewsLost(
     "this peer's history has no such cursor. The peer is behind, the cursor is of another world or topic, or the owner's recovery or rescue has replaced what it follows",
@@ -120,6 +118,17 @@ impl Chronicle {
         self.last.after
     }
 
+    /// The game that the last item has left, if that had a position. Between a rescue's base and its event there is
+    /// none, since the snapshots there are of the outcomes that it has replaced.
+    pub fn passed(&self) -> Option<Passed> {
+        self.replay.passed()
+    }
+
+    /// Whether peers take a snapshot of that game.
+    pub fn is_snapshot_due(&self) -> bool {
+        self.replay.is_snapshot_due == Some(true)
+    }
+
     /// Whether it has reached `through`.
     pub fn is_over(&self) -> bool {
         self.is_over
@@ -199,9 +208,12 @@ impl Chronicle {
                 matches!(it.news, News::Move { .. }),
             )
         });
-        for (json, has_position) in
-            news.chain(state.changed(&before).map(|it| (change(state, it), false)))
-        {
+        // A table's rows go before the line that replaces the table, or their deletions would be taken for its value's.
+        let (of_replaced, others): (Vec<_>, Vec<_>) = state
+            .changed(&before)
+            .partition(|it| it.row.is_some() && state.field(&it.field) != Some(Field::Table));
+        let changes = of_replaced.into_iter().chain(others).map(|it| (change(state, it), false));
+        for (json, has_position) in news.chain(changes) {
             self.last = LineCursor { after: self.last.after, number: self.last.number + 1, ..here };
             let is_early = match self.after {
                 Some(Point::Place(it)) => {
@@ -223,8 +235,8 @@ impl Chronicle {
                     format!(r#","position":{}"#, here.after)
                 };
                 let (members, cursor) = (&json[..json.len() - 1], self.last);
-                writeln!(out, r#"{members}{position},"time_ms":{time_ms},"cursor":"{cursor}"}}"#)
-                    .expect("memory takes every write");
+                let rest = format!(r#"{position},"time_ms":{time_ms},"cursor":"{cursor}"}}"#);
+                Line::from_json([members, &rest].concat()).write(out);
             }
         }
         self.compare()
@@ -249,12 +261,14 @@ impl Chronicle {
     }
 
     /// What the state has at a path, with its position, time, hash and cursor, as JSON.
-    pub fn state_at(&mut self, path: &[String]) -> Option<Bytes> {
+    pub fn state_at(&mut self, path: &[String]) -> Option<Line> {
         let view = self.replay.view();
         let (position, hash, time_ms) =
             (view.position(), hex::encode(view.hash()), self.replay.own().head.time_ms);
         let (value, cursor) = (view.state().value_at(path)?, self.last);
-        Some(format!(r#"{{"position":{position},"hash":"{hash}","time_ms":{time_ms},"cursor":"{cursor}","value":{value}}}"#).into())
+        Some(Line::from_json(format!(
+            r#"{{"position":{position},"hash":"{hash}","time_ms":{time_ms},"cursor":"{cursor}","value":{value}}}"#
+        )))
     }
 }
 
@@ -266,9 +280,6 @@ fn change(state: &State, entry: Entry) -> String {
         (Some(Field::Table), None) => Some("{}"),
         (None, None) => None,
     };
-    // JSON has a line break only between its tokens.
-    let value = value
-        .map(|it| format!(r#","value":{}"#, it.replace(['\n', '\r'], " ")))
-        .unwrap_or_default();
+    let value = value.map(|it| format!(r#","value":{it}"#)).unwrap_or_default();
     format!(r#"{{"type":"changed","entries":[{}]{value}}}"#, serde_json::json!(entry))
 }

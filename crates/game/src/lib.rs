@@ -14,7 +14,7 @@
 //! | `member`, `client` | The engine's two links. A member's has a thread of its own |
 //! | [`shell`] | A session as JSON, for other languages |
 //! | `typed` | A session and a script with a game's own Rust types |
-//! | `script`, `chronicle` | Playing with no network, and a world's past as lines |
+//! | `script`, `chronicle`, `line` | Playing with no network, and a world's past as lines |
 
 #![forbid(unsafe_code)]
 
@@ -32,6 +32,7 @@ mod fitness;
 mod game;
 mod inherit;
 mod library;
+mod line;
 #[cfg(feature = "member")]
 mod member;
 mod news;
@@ -63,6 +64,7 @@ pub use chronicle::{Chronicle, LineCursor, Point};
 pub use error::GameError;
 pub use game::{Contents, SNAPSHOT_STEP, is_snapshot};
 pub use library::Load;
+pub use line::Line;
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};
 #[cfg(feature = "member")]
@@ -72,8 +74,11 @@ pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 #[cfg(feature = "member")]
 pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};
 pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
+#[cfg(feature = "member")]
+#[doc(hidden)]
+pub use outbox::Outcomes;
 pub use screen::Opening;
-pub use script::{Played, Replay, Step, run_script};
+pub use script::{Passed, Played, Replay, Step, run_script};
 #[cfg(feature = "member")]
 pub use typed::{Checked, Script, Session, player};
 pub use view::View;

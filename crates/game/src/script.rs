@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::{
-    Event, EventId, Identity, PeerId, Position, Timestamp, Topic, World,
+    Event, EventId, Identity, Offer, PeerId, Position, Timestamp, Topic, World,
 };
 use murmuration_client::{Delivery, Item, Presence};
 use murmuration_module::ModuleId;
 
 use crate::engine::Rescue;
-use crate::game::{Game, Progress};
+use crate::game::{Game, Progress, offer_of};
 use crate::library::{Halt, Library, Load};
 use crate::replica::{Note, Replica, Stage};
 use crate::terms::Terms;
@@ -63,6 +63,25 @@ pub struct Replay {
     notes: Vec<Note>,
     /// The activations ahead that take effect before their own positions, and the serial number of the last of any kind.
     rescues: (Vec<Rescue>, u64),
+    /// It has this only while the game is just as a position has left it.
+    pub(crate) is_snapshot_due: Option<bool>,
+}
+
+/// A whole game just after a position, to compare with a peer's snapshot.
+pub struct Passed(Game);
+
+impl Passed {
+    /// The last position that it includes.
+    pub fn position(&self) -> Position {
+        self.0.clock.position
+    }
+
+    /// Its snapshot, and that one's name unless it is too large. This takes as long as the state is large.
+    pub fn snapshot(&self) -> (Bytes, Option<Offer>) {
+        let bytes = self.0.encode();
+        let offer = offer_of(self.position(), &bytes);
+        (bytes, offer)
+    }
 }
 
 /// What a replay has done with an item.
@@ -86,6 +105,7 @@ impl Replay {
             time: Duration::ZERO,
             notes: Vec::new(),
             rescues: Default::default(),
+            is_snapshot_due: None,
         }
     }
 
@@ -206,6 +226,11 @@ impl Replay {
         self.game.as_ref().map_or(Position(0), |it| it.clock.position)
     }
 
+    pub(crate) fn passed(&self) -> Option<Passed> {
+        let game = self.game.as_ref().filter(|it| it.clock.position >= it.clock.rescued_at);
+        self.is_snapshot_due.and(game).cloned().map(Passed)
+    }
+
     /// Fires one timer, or takes a rescue that is due, or else applies the item.
     pub(crate) fn advance(&mut self, item: &Item) -> Result<Advance, GameError> {
         self.time = item.time;
@@ -214,6 +239,7 @@ impl Replay {
         let due = rescue
             .filter(|it| game.has_reached((it.base.position, Some(it.base.time_ms)), Some(item)))
             .copied();
+        let (position, mut is_due) = (game.clock.position, None);
         let advance = self.with(|game, stage| {
             let game = game.as_mut().expect("it has begun");
             Ok(match due {
@@ -221,11 +247,15 @@ impl Replay {
                 Some(it) => it.apply(game, stage).map(|()| Some(Advance::Fired))?,
                 None => match game.step(stage, item)? {
                     Progress::Fired => Some(Advance::Fired),
-                    Progress::Applied { .. } => Some(Advance::Applied),
+                    Progress::Applied { is_snapshot_due } => {
+                        is_due = (game.clock.position > position).then_some(is_snapshot_due);
+                        Some(Advance::Applied)
+                    }
                     Progress::Rescue(_) => None,
                 },
             })
         })?;
+        self.is_snapshot_due = is_due;
         advance.ok_or_else(|| GameError::Broken(format!("the owner's rescue at position {} has replaced earlier outcomes, so replay those again", item.place.position)))
     }
 

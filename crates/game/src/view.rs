@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use murmuration_chain::types::Position;
+use murmuration_chain::types::{Position, Topic};
 use murmuration_client::Bookmark;
 use murmuration_module::{Manifest, Module, ModuleId, State};
 
@@ -81,6 +81,11 @@ impl View {
         cursor.count == head.cursor.count
             || cursor.position() < head.position
             || cursor.place().is_some_and(|it| it.history < head.history || is_given_up(it))
+    }
+
+    /// The topic that it is the game of, if the game has topics.
+    pub fn topic(&self) -> Option<&Topic> {
+        self.replica.as_ref()?.topic.as_ref()
     }
 
     /// The module that it is played by.

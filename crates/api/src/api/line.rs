@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use base64::prelude::*;
+use murmuration_game::Line;
 
 use crate::Item;
 
@@ -24,8 +25,7 @@ pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
         payload,
     } = item
     else {
-        serde_json::to_writer(&mut *out, item).expect("an item is plain data, written to memory");
-        return out.push(b'\n');
+        return Line::of(item).write(out);
     };
     let mut digits = itoa::Buffer::new();
     put(out, r#"{"type":"event","position":"#, digits.format(*position));
@@ -38,8 +38,7 @@ pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
     put(out, r#","broadcaster":""#, broadcaster);
     out.push(b'"');
     if let Some(topic) = topic {
-        out.extend_from_slice(br#","topic":"#);
-        serde_json::to_writer(&mut *out, topic).expect("memory takes every write");
+        write!(out, r#","topic":{}"#, Line::of(topic)).expect("memory takes every write");
     }
     out.extend_from_slice(br#","payload":""#);
     let start = out.len();
@@ -56,7 +55,7 @@ fn put(out: &mut Vec<u8>, before: &str, value: &str) {
 #[cfg(test)]
 #[test]
 fn an_event_is_written_as_serde_would() {
-    for payload in [&b""[..], b"\"", b"\\\n", &[0xff; 100]] {
+    for payload in [&b""[..], b"\"", b"\\\n", "\u{2028}".as_bytes(), &[0xff; 100]] {
         let item = Item::Event {
             position: u64::MAX,
             place: crate::Place("15@7:9".parse().unwrap()),
@@ -71,6 +70,6 @@ fn an_event_is_written_as_serde_would() {
         };
         let mut line = Vec::new();
         write_line(&item, &mut line);
-        assert_eq!(String::from_utf8(line).unwrap(), serde_json::to_string(&item).unwrap() + "\n");
+        assert_eq!(String::from_utf8(line).unwrap(), format!("{}\n", Line::of(&item)));
     }
 }

@@ -1,16 +1,17 @@
 //! The stream and its receipts as JSON. `docs/openapi.yaml` describes them.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
-    Bookmark, Bytes, Cause, Delivery, Desync, EventId, Gap, GivenUp, KeyFate, Phase, Receipt,
-    Subscription, Topic,
+    Bookmark, Bytes, Cause, Delivery, Desync, Event, EventId, Gap, GivenUp, KeyFate, Phase,
+    Position, Presence, Receipt, Subscription, Timestamp, Topic, client,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Place, Problem};
+use crate::{Place, Problem, bad_request, parse};
 
 /// An event's bytes, written as base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +70,9 @@ pub enum Item {
         history: u64,
         /// A part of that place.
         checksum: u32,
+        /// Its logical time. Peers of an earlier release leave it out.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        timestamp: Option<u64>,
         /// Its world time.
         time_ms: u64,
         /// The player.
@@ -163,6 +167,27 @@ impl Item {
         }
     }
 
+    /// The event, join, leave or time that [`new`](Self::new) was given, whole, as a game takes it.
+    pub fn into_delivered(self) -> Result<Option<client::Item>, Problem> {
+        let (delivery, time_ms, Place(place)) = match self {
+            Self::Event { position, place, id, time_ms, topic, payload, .. } => {
+                let (position, id) = (Position(position), parse("id", &id)?);
+                (Delivery::Event(Event { position, id, topic, payload: payload.0 }), time_ms, place)
+            }
+            Self::Presence { position, place, timestamp, time_ms, peer, joined, .. } => {
+                let old = || bad_request("this peer is of an earlier release; upgrade it first");
+                let (position, peer) = (Position(position), parse("peer", &peer)?);
+                let timestamp = Timestamp(timestamp.ok_or_else(old)?);
+                (Delivery::Presence(Presence { position, timestamp, peer, joined }), time_ms, place)
+            }
+            Self::Time { time_ms, place } => {
+                (Delivery::Time(Duration::from_millis(time_ms)), time_ms, place)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(client::Item { delivery, time: Duration::from_millis(time_ms), place }))
+    }
+
     /// The delivery that `stream` has just handed out.
     pub fn new(delivery: Delivery, stream: &Subscription) -> Self {
         let place @ Place(Bookmark { history, checksum, .. }) = Place(stream.bookmark());
@@ -186,6 +211,7 @@ impl Item {
                 place,
                 history: history.0,
                 checksum,
+                timestamp: Some(presence.timestamp.0),
                 time_ms,
                 peer: presence.peer.to_string(),
                 joined: presence.joined,

@@ -12,6 +12,7 @@ pub mod lookup;
 pub mod members;
 pub mod migrate;
 mod owner;
+mod past;
 pub mod plan;
 pub mod publish;
 pub mod repair;
@@ -20,6 +21,7 @@ pub mod roots;
 pub mod status;
 mod symptoms;
 pub mod tail;
+mod witness;
 pub mod world;
 
 use std::borrow::Cow;
@@ -56,7 +58,10 @@ impl Output {
 
     /// The same, for a command whose only work is its output. Returns whether that still has a reader.
     pub fn offer(self, value: &impl Serialize, text: impl Display) -> io::Result<bool> {
-        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        let line = match self.json {
+            true => murmuration_game::Line::from_json(serde_json::to_string(value)?).to_string(),
+            false => text.to_string(),
+        };
         write_out((line + "\n").as_bytes())
     }
 }

@@ -2,18 +2,17 @@
 //!
 //! The events come through the running peer's API, since only that peer can tell which of them stand.
 
-use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use murmuration::client::Item;
-use murmuration::{
-    Bookmark, Bytes, Delivery, Event, Position, Presence, Timestamp, Topic, World, WorldFile,
-};
-use murmuration_cli::{Addresses, Archive, Client, ClientError, GapItem, Item as Line, Items};
+use murmuration::{Bookmark, Bytes, Delivery, Position, Topic, World, WorldFile};
+use murmuration_cli::{Addresses, Client};
 use murmuration_game::{Chronicle, Module, ModuleId, Point};
 
+use super::past::{Refused, Stream, snapshot};
+use super::witness::Witness;
 use super::write_out;
 
 /// How long a peer's own game may take to catch up, as after a restart.
@@ -72,6 +71,7 @@ impl Replay {
         let (replay, mut stream) = self.origin(&client, &world, after.position(), &reach).await?;
         let mut out = Vec::new();
         let mut chronicle = Chronicle::open(replay, after, self.through, &mut out)?;
+        let mut witness = Witness::new(&client, &self.data, chronicle.position()).await?;
         while !chronicle.is_over() {
             if (stream.ready.is_empty() || out.len() >= CHUNK_BYTES) && !self.print(&mut out)? {
                 return Ok(());
@@ -88,6 +88,7 @@ impl Replay {
                 }
                 Some(item) => {
                     chronicle.take(&item, &mut out)?;
+                    witness.see(&chronicle).await?;
                     // The time comes only when the peer has nothing else.
                     if has_all_events && matches!(item.delivery, Delivery::Time(_)) {
                         break;
@@ -110,7 +111,7 @@ impl Replay {
                 chronicle.position()
             )
         })?;
-        Ok(write_out(&[&json[..], b"\n"].concat()).map(drop)?)
+        Ok(write_out(&Bytes::from(json)).map(drop)?)
     }
 
     /// Returns whether the output still has a reader.
@@ -199,102 +200,4 @@ async fn check(client: &Client, point: Point, head: Position) -> anyhow::Result<
         "this peer's game has reached only position {head}, and not {position}. It is behind, or a recovery has given that up"
     );
     Ok(())
-}
-
-/// The newest sound snapshot of the game up to a position, among the peer's own and its archive's.
-async fn snapshot(
-    client: &Client,
-    data: &Path,
-    mut at_most: Position,
-) -> anyhow::Result<Option<(Bookmark, Bytes)>> {
-    let own =
-        client.snapshot_at_most(at_most).await?.filter(|it| murmuration_game::is_snapshot(&it.1));
-    let (archive, least) =
-        (Archive::of(data), own.as_ref().map_or(Position(0), |it| it.0.position));
-    while let Some(position) = archive.newest(at_most).filter(|it| *it > least) {
-        match archive.read(position) {
-            None => at_most = position - 1,
-            found => return Ok(found),
-        }
-    }
-    Ok(own)
-}
-
-/// The peer does not take a place, in these words.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Refused(String);
-
-/// The peer's events and its clock.
-struct Stream {
-    items: Items,
-    ready: VecDeque<Line>,
-    /// The last that it has handed out.
-    position: Position,
-}
-
-impl Stream {
-    /// It waits for the first line, which may refuse the place.
-    async fn open(client: &Client, after: Bookmark) -> anyhow::Result<Self> {
-        let mut items = match client.events_and_time(after).await {
-            Err(ClientError::Api { status: 409, problem }) => bail!(Refused(problem.message)),
-            items => items?,
-        };
-        let ready = VecDeque::from(items.next().await?);
-        if let Some(Line::Gap(GapItem::GivenUp { message, .. })) = ready.front() {
-            bail!(Refused(message.clone()));
-        }
-        Ok(Self { items, ready, position: after.position })
-    }
-
-    /// There is none if the peer has nothing to deliver just now.
-    async fn next(&mut self) -> anyhow::Result<Option<Item>> {
-        loop {
-            let Some(line) = self.ready.pop_front() else {
-                self.ready = self.items.next().await?.into();
-                continue;
-            };
-            let (delivery, time_ms, place) = match line {
-                Line::Event { position, place, id, time_ms, topic, payload, .. } => {
-                    let (position, id) = (Position(position), id.parse()?);
-                    (
-                        Delivery::Event(Event { position, id, topic, payload: payload.0 }),
-                        time_ms,
-                        place,
-                    )
-                }
-                Line::Presence { position, place, time_ms, peer, joined, .. } => {
-                    // Rules go by the world's time alone.
-                    let (position, timestamp) = (Position(position), Timestamp(0));
-                    (
-                        Delivery::Presence(Presence {
-                            position,
-                            timestamp,
-                            peer: peer.parse()?,
-                            joined,
-                        }),
-                        time_ms,
-                        place,
-                    )
-                }
-                Line::Time { time_ms, place } => {
-                    (Delivery::Time(Duration::from_millis(time_ms)), time_ms, place)
-                }
-                Line::Gap(GapItem::Lost { after, through, .. }) => bail!(
-                    "this peer lacks the events after position {after} through {through}, or a snapshot past them to begin at. \
-                     Go on from the cursor that --state prints, or replay at a peer that has run with --archive"
-                ),
-                Line::Gap(GapItem::GivenUp { message, .. }) => bail!(message),
-                Line::Refusal(problem) => bail!(problem.message),
-                Line::Heartbeat { .. } => return Ok(None),
-                Line::Gap(GapItem::Late { .. }) | Line::Desync { .. } | Line::Unknown => continue,
-            };
-            self.position = place.0.position;
-            return Ok(Some(Item {
-                delivery,
-                time: Duration::from_millis(time_ms),
-                place: place.0,
-            }));
-        }
-    }
 }

@@ -167,11 +167,12 @@ impl Args {
 fn describe(item: &Item) -> Option<String> {
     Some(match item {
         Item::Event { position, broadcaster, topic, payload, .. } => {
-            let text = match str::from_utf8(&payload.0) {
-                Ok(text) if !text.contains(char::is_control) => text.to_owned(),
-                _ => payload.0.escape_ascii().to_string(),
+            let shown = |bytes: &[u8]| match str::from_utf8(bytes) {
+                Ok(text) if !text.contains(murmuration_game::Line::forbids) => text.to_owned(),
+                _ => bytes.escape_ascii().to_string(),
             };
-            let topic = topic.as_ref().map(|it| format!("[{it}] ")).unwrap_or_default();
+            let topic = topic.as_ref().map(|it| format!("[{}] ", shown(it.to_string().as_bytes())));
+            let (topic, text) = (topic.unwrap_or_default(), shown(&payload.0));
             format!("{position:>8}  {broadcaster:.8}  {topic}{text}")
         }
         Item::Presence { position, peer, joined, .. } => {

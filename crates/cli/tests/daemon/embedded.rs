@@ -180,6 +180,21 @@ fn it_goes_on_at_its_address_once_the_session_has_repaired_the_peer() {
     assert_eq!(api.state("path=land/1").status, 404);
 }
 
+#[test]
+fn it_moves_in_the_topic_that_it_shows() {
+    let world = World::new();
+    ["world", "world.owner-key"].iter().for_each(|it| fs::remove_file(world.path(it)).unwrap());
+    world.build("market", &MARKET.replace("land = {};", "land = {}; static topics = ['a', 'b'];"));
+    world.succeeds("world new --friends --out world --round-ms 50 --game market.wasm");
+    let node = start(&world, "server", None);
+    let serving = serve(&node, Access::default()).unwrap();
+    let opening = Opening { topic: "b".parse().ok(), ..Opening::default() };
+    let _game = JsonSession::open(node.clone(), opening).unwrap();
+    let api = client(&node, &serving).playing();
+    assert_eq!(api.play(json!(["count"]))["ok"], true);
+    assert_eq!(api.state("path=turns").ok()["value"], 1);
+}
+
 /// A timer that can keep the driver in its turn, and so in the core's lock, as a lack of processor time does.
 #[derive(Clone)]
 struct Brake {

@@ -5,6 +5,7 @@
 #![cfg(unix)]
 
 mod amendments;
+mod answers;
 mod api;
 mod batches;
 mod browser;

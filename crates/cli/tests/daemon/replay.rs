@@ -145,3 +145,48 @@ fn an_archive_shows_any_state_through_a_patch_and_keeps_its_log_after_a_plain_st
         world.fails(&format!("game replay --data a {flags}"), advice);
     }
 }
+
+#[test]
+fn a_replay_has_the_draws_that_joins_ask_for_and_agrees_with_the_snapshots() {
+    const PURSES: &str = r#"import { Game } from "murmuration-peer";
+        export default class extends Game {
+          static moves = { pass: [] };
+          purses = {};
+          pass() {}
+          joined(ctx) { ctx.draw("fill", ctx.account); }
+          fill(ctx, account) { this.purses[account] = ctx.random(); }
+        }"#;
+    let world = World::with_rules(PURSES, "--friends --presence");
+    let peer = world.found("a").playing();
+    let guest = world.join("b", &peer).playing();
+    let purses = eventually("both have purses", || {
+        Some(guest.state("path=purses").ok()["value"].take())
+            .filter(|it| it.as_object().unwrap().len() == 2)
+    });
+    peer.publish_all(&vec![br#"["pass"]"#.to_vec(); 500]);
+    eventually("it has a snapshot", || peer.status()["snapshots"].get(0).map(drop));
+    let lines = replay(&world, "");
+    assert_eq!(lines.iter().rfind(|it| it["type"] == "changed").unwrap()["value"], purses);
+}
+
+#[test]
+fn a_replay_fails_at_a_snapshot_with_another_state() {
+    let world = plots();
+    let peer = world.start("a", "--found --archive").live();
+    let lease = |plots: std::ops::Range<u32>| plots.map(|it| (it % 9, "ann".into(), FOR_GOOD));
+    leases(&peer, lease(0..500));
+    let archived = world.path(&format!("a/archive/{:020}", 500));
+    let file = eventually("a snapshot is archived", || fs::read(&archived).ok());
+    leases(&peer, lease(0..600));
+    eventually("it has the next", || peer.status()["snapshots"].get(1).map(drop));
+    assert!(replay(&world, "").len() > 1100);
+
+    // The archive is given that state for the position before it, too.
+    let (place, bytes) = murmuration_cli::Archive::unpack(&file.into()).unwrap();
+    let earlier = peer.events(498).next().unwrap()["place"].take();
+    assert_eq!(place.position.0, 500);
+    let head = format!("{} {}\n", earlier.as_str().unwrap(), blake3::hash(&bytes));
+    fs::write(world.path(&format!("a/archive/{:020}", 499)), [head.as_bytes(), &bytes].concat())
+        .unwrap();
+    world.fails("game replay --data a", "another state at position 499");
+}

@@ -238,7 +238,7 @@ fn a_move_has_one_turn_and_news_resumes_through_kills_and_snapshots() {
     let changes = json!({"type": "changed", "entries": [["land", "5"]]});
     let news =
         late.news(&after).take_while(|it| *it != changes).filter(|it| it["type"] != "changed");
-    assert_eq!(Vec::from_iter(news.map(|it| it["type"].clone())), ["move", "told"]);
+    assert_eq!(Vec::from_iter(news.map(|it| it["type"].clone())), ["loaded", "move", "told"]);
     let lost = json!({"type": "gap", "reason": "lost"});
     assert!(late.news("after=0").eq([lost.clone()]));
     assert!(

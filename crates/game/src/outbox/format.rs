@@ -1,10 +1,11 @@
 //! An outbox's bytes: a line that names the format, and entries that each make one change.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Commitment, Outbox, Past, Waiting};
 use crate::Outcome;
-use crate::envelope::Body;
+use crate::envelope::{Body, pack};
 use crate::error::MAX_WAITING;
 use crate::turns::LAP;
 
@@ -36,17 +37,30 @@ pub(super) enum Entry {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Outcome")]
-enum StoredOutcome {
+pub(super) enum StoredOutcome {
     Taken,
     Illegal(String),
     Forgotten,
 }
 
+/// Appends a value and its checksum.
+pub(super) fn write_checked(value: &impl Serialize, out: &mut Vec<u8>) {
+    let bytes = pack(value);
+    out.extend_from_slice(&bytes);
+    out.extend(crc32fast::hash(&bytes).to_le_bytes());
+}
+
+/// Takes such a value from the front, unless that is torn or damaged.
+pub(super) fn read_checked<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
+    *bytes = rest.strip_prefix(&checksum.to_le_bytes())?;
+    Some(value)
+}
+
 impl Entry {
     pub fn write(&self, out: &mut Vec<u8>) {
-        let bytes = postcard::to_stdvec(self).expect("plain data always encodes");
-        out.extend_from_slice(&bytes);
-        out.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write_checked(self, out);
     }
 
     /// An outbox of this one entry.
@@ -54,13 +68,6 @@ impl Entry {
         let mut bytes = PREFIXES[0].to_vec();
         self.write(&mut bytes);
         bytes
-    }
-
-    fn read(bytes: &mut &[u8]) -> Option<Self> {
-        let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
-        *bytes = rest.strip_prefix(&checksum.to_le_bytes())?;
-        Some(entry)
     }
 
     pub fn made(it: &Waiting) -> Self {
@@ -88,7 +95,7 @@ impl Outbox {
         let (mut rest, mut is_whole) = (entries.unwrap_or(bytes), entries.is_some());
         let mut outbox = Self { next_identity: seed, ..Self::default() };
         while !rest.is_empty() {
-            match Entry::read(&mut rest) {
+            match read_checked(&mut rest) {
                 Some(entry) => outbox.apply(entry),
                 None => (rest, is_whole) = (&rest[1..], false),
             }

@@ -6,6 +6,8 @@
 #[cfg(feature = "member")]
 mod file;
 mod format;
+#[cfg(feature = "member")]
+mod outcomes;
 mod page;
 #[cfg(feature = "member")]
 mod syncer;
@@ -18,6 +20,8 @@ use bytes::Bytes;
 use murmuration_chain::types::Position;
 
 use self::format::Entry;
+#[cfg(feature = "member")]
+pub use self::outcomes::Outcomes;
 use crate::envelope::{Body, Turn, wrap};
 use crate::turns::{Fate, LAP, Turns, lap_past};
 use crate::{GameError, MoveId, News, Outcome};

@@ -40,7 +40,10 @@ fn lines(
     chronicle.check_cursor()?;
     let lines =
         out.split_inclusive(|it| *it == b'\n').map(|it| serde_json::from_slice(it).unwrap());
-    Ok((lines.collect(), serde_json::from_slice(&chronicle.state_at(&[]).unwrap()).unwrap()))
+    Ok((
+        lines.collect(),
+        serde_json::from_str(&chronicle.state_at(&[]).unwrap().to_string()).unwrap(),
+    ))
 }
 
 fn cursor(line: &Value) -> &str {
@@ -116,4 +119,14 @@ fn a_replay_gives_what_the_players_got_and_goes_on_exactly_from_any_line_and_sna
             }
         }
     }
+}
+
+#[test]
+fn the_rows_of_a_table_that_becomes_a_plain_field_are_deleted_before_that_is_set() {
+    let mut town = Town::new(&class(r#"static tables = ["land"]; land = { 7: "north" };"#));
+    let ann = town.join(1);
+    town.run_until(|it| it.peers[ann].screen.is_ready);
+    assert_eq!(town.activate(ann, &class("land = {};"), false), Outcome::Taken);
+    let (all, state) = lines(&town, &[], "0", None).unwrap();
+    assert_eq!([&state_after(&all), &state["value"]], [&json!({"land": {"7": "north"}}); 2]);
 }

@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use murmuration::{
-    Coded, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
+    Coded, ErrorCode, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
 };
 use murmuration_game::{Activation, Cursor, Field, GameError, Outcome, View, Wait};
 use serde::Deserialize;
@@ -93,18 +93,26 @@ impl Api {
         .await
     }
 
+    /// A move whose outcome this peer lacks may have been put off, so nothing can be said of its turn.
     async fn outcome_of(&self, accepted: &Accepted) -> Result<Outcome, ApiError> {
         let position = Position(accepted.position);
         let event = accepted.id.parse().expect("an event's ID can be read back");
         let outcome = self.consult(|board| {
-            let passed = || (board.passed >= position).then_some(Outcome::Forgotten);
-            board.feed.outcome(position, event).cloned().or_else(passed)
+            (board.passed >= position).then(|| self.game.outcomes.get(position, event, &board.view))
         });
-        outcome.await.map_err(|refusal| {
+        let outcome = outcome.await.map_err(|refusal| {
             let why = refusal.problem.message;
             not_known(format!(
                 "the move is at position {position}, and its outcome is not known yet; {why}"
             ))
+        })?;
+        outcome.ok_or_else(|| {
+            let mut error = not_known(format!(
+                "the move is at position {position}, and this peer cannot tell whether it was taken, refused or put off. \
+                 Repeating the call will not help; look at the state, or at `murmuration game replay`"
+            ));
+            error.problem.cause = Some(ErrorCode::Lost);
+            error
         })
     }
 
@@ -125,7 +133,7 @@ fn turn(outcome: Outcome, Position(position): Position, id: Option<String>) -> J
     let (ok, reason) = match outcome {
         Outcome::Taken => (Some(true), None),
         Outcome::Illegal(reason) => (Some(false), Some(reason)),
-        Outcome::Forgotten => (None, Some("it has had its turn, too long ago to say how".into())),
+        Outcome::Forgotten => (None, Some("the outcome is no longer known".into())),
     };
     Json(Turn { ok, reason, position, id })
 }
@@ -164,8 +172,8 @@ pub(in crate::api) async fn play(
     let is_key_new = headers.get("idempotency-key-is-new").is_some_and(|it| it == "true");
     let topic = api.consult(|board| {
         let is_stuck = matches!(board.waiting, Some((Wait::Rules | Wait::Desync, _)));
-        let manifest = board.view.manifest().filter(|_| board.is_named && !is_stuck)?;
-        Some(manifest.topics.first().and_then(|it| it.parse().ok()))
+        board.view.module().filter(|_| board.is_named && !is_stuck)?;
+        Some(board.view.topic().cloned())
     });
     let topic = topic.await.map_err(|refusal| match key.filter(|_| !is_key_new) {
         // A refusal would speak for earlier calls with that key.

@@ -1,19 +1,17 @@
-//! The game's latest news, as the lines of a stream, and the outcomes of this peer's own moves among them.
+//! The game's latest news, as the lines of a stream.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use murmuration::{Bytes, EventId, Position};
-use murmuration_game::{Cursor, Outcome};
+use murmuration::Bytes;
+use murmuration_game::Cursor;
 
 /// About 20 s of the reference workload.
 const MOST_BYTES: usize = 16 << 20;
-/// As long as an idempotency key lasts, so that a repeated move finds its outcome.
+/// As long as an idempotency key lasts.
 const LONGEST: Duration = Duration::from_secs(600);
 /// What a line takes besides its text.
 const LINE_BYTES: usize = 96;
-/// Own outcomes outlast their lines up to this many, which is ten minutes of 200 moves a second.
-const MOST_OUTCOMES: usize = 120_000;
 
 const LOST: &str = "{\"type\":\"gap\",\"reason\":\"lost\"}\n";
 const LOADED: &str = "{\"type\":\"loaded\"}\n";
@@ -26,7 +24,6 @@ pub(super) struct Feed {
     bytes: usize,
     /// It has all of the world's news after this.
     start: Cursor,
-    outcomes: BTreeMap<Position, (EventId, Outcome)>,
 }
 
 struct Line {
@@ -42,7 +39,8 @@ pub(super) struct Reading {
     /// The number of its next line, once it has found its place.
     next: Option<u64>,
     allows_gaps: bool,
-    /// The state was replaced under it. After a rescue the same news can lead to another state.
+    /// It may have missed changes, since each run of each peer lists them in batches of its own, and after a rescue the
+    /// same news can lead to another state. It is told so once this peer's state includes all its news.
     is_stale: bool,
     /// It has been told of a gap that it does not allow.
     pub has_ended: bool,
@@ -61,6 +59,12 @@ impl Reading {
     fn lose(&mut self, text: &mut Vec<u8>) {
         text.extend(LOST.as_bytes());
         self.has_ended = !self.allows_gaps;
+    }
+
+    fn refresh(&mut self, text: &mut Vec<u8>) {
+        if std::mem::take(&mut self.is_stale) {
+            self.write(text, LOADED.as_bytes());
+        }
     }
 
     fn write(&self, text: &mut Vec<u8>, line: &[u8]) {
@@ -109,18 +113,6 @@ impl Feed {
         }
     }
 
-    pub fn settle(&mut self, position: Position, event: EventId, outcome: Outcome) {
-        self.outcomes.insert(position, (event, outcome));
-        if self.outcomes.len() > MOST_OUTCOMES {
-            self.outcomes.pop_first();
-        }
-    }
-
-    /// After a recovery, another event may have had that position.
-    pub fn outcome(&self, position: Position, event: EventId) -> Option<&Outcome> {
-        self.outcomes.get(&position).filter(|it| it.0 == event).map(|it| &it.1)
-    }
-
     /// A stream's next lines, up to about `room` bytes.
     pub fn read(&self, reading: &mut Reading, room: usize) -> Vec<u8> {
         let mut text = Vec::new();
@@ -137,10 +129,10 @@ impl Feed {
                 reading.lose(&mut text);
                 reading.is_stale = true;
             }
+            if line.cursor >= reading.cursor {
+                reading.refresh(&mut text);
+            }
             if is_new || before == reading.cursor {
-                if std::mem::take(&mut reading.is_stale) {
-                    reading.write(&mut text, LOADED.as_bytes());
-                }
                 reading.write(&mut text, &line.text);
                 reading.cursor = line.cursor;
             }
@@ -156,10 +148,9 @@ impl Feed {
             reading.lose(text);
             reading.cursor = self.start;
         }
-        reading.is_stale = reading.next.is_some() && reading.cursor > self.start;
-        // The changes that followed that news may be gone.
+        reading.is_stale = true;
         if reading.cursor == self.start {
-            reading.write(text, LOADED.as_bytes());
+            reading.refresh(text);
         }
         self.lines.partition_point(|it| it.cursor < reading.cursor)
     }
@@ -173,10 +164,64 @@ fn a_stream_is_told_once_a_state_that_went_back_has_caught_up_with_it() {
     feed.push(cursor, "move\n".into(), Instant::now());
     assert_eq!(feed.read(&mut reading, 100), b"move\n");
     feed.restart(Cursor::default());
-    feed.push(cursor, "move\n".into(), Instant::now());
+    feed.push(Cursor::default(), "changed\n".into(), Instant::now());
     assert_eq!(feed.read(&mut reading, 100), b"");
+    feed.push(cursor, "move\n".into(), Instant::now());
     feed.push(cursor, "ready\n".into(), Instant::now());
     assert_eq!(feed.read(&mut reading, 100), [LOADED, "ready\n"].concat().as_bytes());
+}
+
+/// Move `n` sets one of a few rows to one of two values, so that many changes undo each other within a batch.
+#[cfg(test)]
+#[test]
+fn a_reader_that_breaks_off_at_any_line_and_resumes_at_any_peer_ends_with_the_true_state() {
+    let cursor = |count: usize| match count {
+        0 => Cursor::default(),
+        _ => format!("{count}-{count}-00000001").parse().unwrap(),
+    };
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut states = vec![[false; 8]];
+        for _ in 0..60 {
+            let mut state = states[states.len() - 1];
+            state[rng.usize(..8)] = rng.bool();
+            states.push(state);
+        }
+        let mut peers: [(Feed, usize); 2] = Default::default();
+        let (mut at, mut had, mut copy) = (0, 0, states[0]);
+        let mut reading = Reading::after(cursor(0), true);
+        for step in 0..400 {
+            let (is_calm, (feed, count)) = (step >= 200, &mut peers[rng.usize(..2)]);
+            if !is_calm && rng.u8(..30) == 0 {
+                *count = rng.usize(..=*count);
+                feed.restart(cursor(*count));
+            } else if is_calm || rng.u8(..4) == 0 {
+                let before = *count;
+                *count = (before + rng.usize(..9)).min(60);
+                for it in before + 1..=*count {
+                    feed.push(cursor(it), format!("move {it}\n").into(), Instant::now());
+                }
+                for row in (0..8).filter(|it| states[before][*it] != states[*count][*it]) {
+                    feed.push(cursor(*count), format!("row {row}\n").into(), Instant::now());
+                }
+            }
+            let state = states[peers[at].1];
+            let text = String::from_utf8(peers[at].0.read(&mut reading, 1000)).unwrap();
+            let most = if !is_calm && rng.u8(..4) == 0 { rng.usize(..6) } else { usize::MAX };
+            for line in text.split_inclusive('\n').take(most) {
+                match line.trim().split_once(' ').map(|it| (it.0, it.1.parse().unwrap())) {
+                    Some(("move", count)) => had = count,
+                    Some((_, row)) => copy[row] = state[row],
+                    None if line == LOADED => copy = state,
+                    None => assert_eq!(line, LOST),
+                }
+            }
+            if most < usize::MAX {
+                (at, reading) = (rng.usize(..2), Reading::after(cursor(had), true));
+            }
+        }
+        assert_eq!(copy, states[60], "seed {seed}");
+    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use murmuration::Node;
-use murmuration_game::{GameError, Onlooker, Sight};
+use murmuration_game::{GameError, Onlooker, Outcomes, Sight};
 use tokio::sync::{mpsc, watch};
 
 use super::runner::{Board, Order, Posting, Reply, Runner};
@@ -15,13 +15,14 @@ impl Runner {
         let (post, board) = watch::channel(Board::with_no_session());
         let (orders, mut queue) = mpsc::channel(16);
         let activations = Arc::new(Mutex::new(BTreeMap::<_, Reply<_>>::new()));
-        let (me, waiting) = (node.id(), activations.clone());
+        let (outcomes, waiting) = (Outcomes::of(node), activations.clone());
         let onlooker = Onlooker::new(node, move |sight| match sight {
             Sight::Opened => post.send_modify(|board| board.begin_again()),
             Sight::Played { news, view, is_named } => {
+                news.iter().for_each(|it| outcomes.note(&it.0.news, &view));
                 let batch = news.into_iter().map(|(notice, start)| Posting::new(notice, start));
                 let (batch, mut settled) = (batch.collect(), Vec::new());
-                post.send_modify(|board| settled = board.take(batch, view, (me, is_named)));
+                post.send_modify(|board| settled = board.take(batch, view, is_named));
                 let mut waiting = waiting.lock().unwrap_or_else(PoisonError::into_inner);
                 for (id, outcome, position) in settled {
                     waiting.remove(&id).map(|it| it.send(Ok((outcome, position))));

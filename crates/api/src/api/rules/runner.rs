@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use murmuration::{Bytes, Node, OwnerKey, PeerId, Position};
+use murmuration::{Bytes, Node, OwnerKey, Position};
 use murmuration_game::{
-    Activation, Cursor, GameError, JsonSession, MoveId, News, Notice, Opening, Outcome, View, Wait,
+    Activation, Cursor, GameError, JsonSession, Line, MoveId, News, Notice, Opening, Outcome,
+    Outcomes, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
@@ -57,9 +58,7 @@ pub(super) struct Posting {
 
 impl Posting {
     pub fn new(notice: Notice, start: Cursor) -> Self {
-        let mut line = serde_json::to_vec(&notice).expect("news has JSON");
-        line.push(b'\n');
-        Self { notice, start, line: line.into_boxed_slice().into() }
+        Self { line: Line::of(&notice).into(), notice, start }
     }
 }
 
@@ -73,7 +72,7 @@ impl Board {
         &mut self,
         batch: Vec<Posting>,
         view: View,
-        (me, is_named): (PeerId, bool),
+        is_named: bool,
     ) -> Vec<(MoveId, Outcome, Position)> {
         let (now, mut settled) = (Instant::now(), Vec::new());
         (self.passed, self.view, self.is_named) = (view.position(), view, is_named);
@@ -92,9 +91,6 @@ impl Board {
                 }
                 // A program's session may have these, which are no part of the API's stream.
                 News::Tentative { .. } | News::Withdrawn(_) => continue,
-                News::Move { position, event, outcome, .. } if event.broadcaster == me => {
-                    self.feed.settle(position, event, outcome)
-                }
                 News::Waiting(cause, words) => self.waiting = Some((cause, words)),
                 News::Ready => self.waiting = None,
                 _ => {}
@@ -109,6 +105,8 @@ impl Board {
 pub(crate) struct Runner {
     pub(super) board: watch::Receiver<Board>,
     pub(super) orders: mpsc::Sender<Order>,
+    /// Each is noted before the board has its news.
+    pub(super) outcomes: Arc<Outcomes>,
     /// How far the peer had got before. An earlier run may have shown the state of that position.
     pub(super) resumed_at: Position,
     is_founded_with_module: bool,
@@ -122,11 +120,12 @@ impl Runner {
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let open = if screen.is_some() { JsonSession::open } else { JsonSession::open_in_batches };
+        let outcomes = Outcomes::of(node);
         let opened = open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
         std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
             let outcome = opened.and_then(|session| {
                 let (activations, warned) = Default::default();
-                let desk = Desk { session, post: &post, screen, activations, warned };
+                let desk = Desk { session, post: &post, screen, outcomes, activations, warned };
                 runtime.block_on(desk.run(queue))
             });
             if let Err(why) = outcome {
@@ -149,6 +148,7 @@ impl Runner {
         Self {
             board,
             orders,
+            outcomes: Outcomes::of(node),
             resumed_at: node.place().position,
             is_founded_with_module,
             has_kept_one,
@@ -226,6 +226,7 @@ struct Desk<'a> {
     session: JsonSession,
     post: &'a watch::Sender<Board>,
     screen: Option<Screen>,
+    outcomes: Arc<Outcomes>,
     activations: Vec<(MoveId, Reply<(Outcome, Position)>)>,
     warned: Option<Instant>,
 }
@@ -263,6 +264,7 @@ impl Desk<'_> {
         while let Ok(Some(news)) = next {
             self.screen.iter().for_each(|show| show(&news, self.session.view()));
             self.log(&news);
+            self.outcomes.note(&news, self.session.view());
             let (cursor, start) = (self.session.cursor(), self.session.view().start_of(&news));
             batch.push(Posting::new(
                 Notice { cursor: has_cursor(&news).then_some(cursor), news },
@@ -274,9 +276,9 @@ impl Desk<'_> {
             };
         }
         let Self { session, post, .. } = self;
-        let (view, player) = (session.view().clone(), (session.node().id(), session.is_named()));
+        let (view, is_named) = (session.view().clone(), session.is_named());
         let mut settled = Vec::new();
-        post.send_modify(|board| settled = board.take(batch, view, player));
+        post.send_modify(|board| settled = board.take(batch, view, is_named));
         for (id, outcome, position) in settled {
             if let Some((_, reply)) = self.activations.extract_if(.., |it| it.0 == id).next() {
                 _ = reply.send(Ok((outcome, position)));
