@@ -48,8 +48,13 @@ pub(crate) enum Rule<'a> {
     Committed(&'a str),
     Joined,
     Left,
-    /// From this version, and perhaps from a native game's bytes.
-    Migrate(u32, Option<&'a bytes::Bytes>),
+    Migrate {
+        from: u32,
+        /// The fields that the last rules declared, and have since deleted.
+        deleted: &'a [String],
+        /// A native game's state.
+        inherited: Option<&'a bytes::Bytes>,
+    },
 }
 
 /// All that a rule is told besides its state.
@@ -78,8 +83,12 @@ impl Call<'_> {
             }
             Rule::Joined => ("joined", None, None),
             Rule::Left => ("left", None, None),
-            Rule::Migrate(version, _) => {
-                from = RawValue::from_string(format!(r#"{{"from":{version}}}"#)).ok()?;
+            Rule::Migrate { from: version, deleted, .. } => {
+                let mut call = serde_json::json!({ "from": version });
+                if !deleted.is_empty() {
+                    call["deleted"] = deleted.into();
+                }
+                from = serde_json::value::to_raw_value(&call).ok()?;
                 ("migrate", Some(&*from), None)
             }
         };
@@ -100,7 +109,8 @@ impl Call<'_> {
             let (timers, told, log) = Default::default();
             return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });
         };
-        let inherited = if let Rule::Migrate(_, bytes) = self.rule { bytes.cloned() } else { None };
+        let inherited =
+            if let Rule::Migrate { inherited, .. } = self.rule { inherited.cloned() } else { None };
         let ran = rules.run_inheriting(state, &input, limits, inherited)?;
         #[cfg(test)]
         {

@@ -5,7 +5,7 @@
 //! move never counts.
 
 use murmuration_chain::types::{Certificate, Date, PeerId, Revocation};
-use murmuration_module::Store;
+use murmuration_module::{Manifest, Store};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,10 @@ pub(crate) enum Kind {
     Wish,
     /// The seed of a wish that has yet to run.
     Drawn,
+    /// The running module's ABI, unless that is 1.
+    Abi,
+    /// The fields to which the running module gives initial values, from ABI 2 on.
+    Declared,
 }
 
 /// A clone shares all of it.
@@ -97,6 +101,24 @@ impl Record {
         self.0
             .prefixed(prefix)
             .filter_map(move |(key, value)| Some((key[start..].try_into().ok()?, value)))
+    }
+
+    /// The ABI of the running module. Whatever differs between ABIs goes by this, so it changes only at an activation.
+    pub fn abi(&self) -> u32 {
+        self.get(&key(Kind::Abi, &[])).unwrap_or(1)
+    }
+
+    /// Notes what later rules must know of a module, even if its file is lost. ABI 1 has no such entries.
+    pub fn note_module(&mut self, manifest: &Manifest) {
+        if manifest.abi >= 2 {
+            self.put(&key(Kind::Abi, &[]), &manifest.abi);
+            self.put(&key(Kind::Declared, &[]), &manifest.declared.fields);
+        }
+    }
+
+    /// The fields to which the running module gives initial values, if it says.
+    pub fn declared(&self) -> Vec<String> {
+        self.get(&key(Kind::Declared, &[])).unwrap_or_default()
     }
 
     pub fn player(&self, player: PeerId) -> Option<Player> {

@@ -103,6 +103,7 @@ impl Replica {
 
     /// The inner error has the words of a refusal or a failure.
     pub fn start(&mut self, stage: &mut Stage) -> Result<Result<(), String>, Halt> {
+        self.record.note_module(stage.library.get(self.module())?.module().manifest());
         let ran = self.call(stage, Rule::Start, None, Limits::LARGE)?;
         Ok(self.conclude(stage, ran, None).map_err(|it| format!("the rules failed to start: {it}")))
     }
@@ -120,11 +121,16 @@ impl Replica {
             Ok(rules) => rules.module().manifest().clone(),
             Err(why) => return Ok(Err(why)),
         };
-        let Manifest { version, ref tables, ref topics, .. } = manifest;
+        let Manifest { abi, version, ref tables, ref topics, .. } = manifest;
         let from = self.head.version;
         if version < from {
             return Ok(Err(format!(
                 "the world plays by version {from}, and this module is version {version}"
+            )));
+        } else if abi < self.record.abi() {
+            return Ok(Err(format!(
+                "the world plays by ABI {}, and this module is built for ABI {abi}; build it again with this release",
+                self.record.abi()
             )));
         } else if hash_of_topics(topics) != self.head.topics {
             return Ok(Err(
@@ -134,16 +140,24 @@ impl Replica {
         }
         let mut next = self.clone();
         (next.head.module, next.head.version) = (module.0, version);
+        next.record.note_module(&manifest);
         let (share, nothing) = (Share::of(&manifest), State::default());
-        let before = if share == self.head.pools.share {
-            before
-        } else {
-            // An entry that the last rules could use may be too large for these.
+        if share != self.head.pools.share {
             next.head.pools = Pools::new(share);
-            &nothing
-        };
-        next.state.reshape(tables);
-        let ran = next.call(stage, Rule::Migrate(from, inherited), None, Limits::LARGE)?;
+        }
+        // An entry that the last rules could use may be too large for these.
+        let before =
+            if share.limits() == self.head.pools.share.limits() { before } else { &nothing };
+        let mut deleted = self.record.declared();
+        deleted.retain(|it| self.state.field(it).is_none());
+        if abi == 1 {
+            next.state.reshape(tables);
+        }
+        let rule = Rule::Migrate { from, deleted: &deleted, inherited };
+        let ran = next.call(stage, rule, None, Limits::LARGE)?;
+        if abi >= 2 {
+            next.state.reshape(tables);
+        }
         next.state.add_tables(tables);
         let is_taken = ran.verdict == Verdict::Taken;
         let fit = if is_taken { fitness::check(&next.state, before, &manifest) } else { Ok(()) };

@@ -120,10 +120,12 @@ fn check_abi(manifest: &str) -> Result<(), MachineError> {
 }
 
 fn read_manifest(json: &str) -> Result<Manifest, String> {
-    let manifest: Manifest =
-        serde_json::from_str(json).map_err(|it| format!("its manifest is not valid: {it}"))?;
-    if manifest.abi == 0 {
-        return Err("there is no ABI 0".into());
+    let invalid = |it| format!("its manifest is not valid: {it}");
+    let mut manifest: Manifest = serde_json::from_str(json).map_err(invalid)?;
+    match manifest.abi {
+        0 => return Err("there is no ABI 0".into()),
+        1 => {}
+        _ => manifest.declared = serde_json::from_str(json).map_err(invalid)?,
     }
     for (what, names) in [("tables", &manifest.tables), ("topics", &manifest.topics)] {
         let fit = names.iter().filter(|it| is_field_name(it) && it.len() <= MAX_KEY_BYTES);

@@ -45,6 +45,21 @@ pub struct Manifest {
     /// The language of the native rules whose stored game it goes on from, if it says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_by: Option<Language>,
+    /// Under ABI 1 this is empty, whatever the module says.
+    #[serde(skip)]
+    pub declared: Declared,
+}
+
+/// What a manifest says from ABI 2 on, if its language can delete or hide a field.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default)]
+pub struct Declared {
+    /// The fields that have initial values.
+    pub fields: Vec<String>,
+    /// The methods, getters and setters that a stored field of the same name would hide.
+    pub methods: Vec<String>,
+    /// A hash of the migration's source, if the rules have their own.
+    pub migration: Option<String>,
 }
 
 /// A language whose native rules stored their state as JSON.

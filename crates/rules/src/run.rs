@@ -66,8 +66,8 @@ struct Manifest {
 pub fn manifest<G: Versions>() -> Result<Vec<u8>, String> {
     let tables = fields::tables(&G::Newest::default()).map_err(unstorable)?;
     let (version, topics) = (*G::ALL.end(), G::Newest::TOPICS);
-    let abi = if topics.is_empty() { 1 } else { 2 };
-    json::write(&Manifest { abi, version, tables, topics, moves: () }).map_err(|it| it.to_string())
+    json::write(&Manifest { abi: 2, version, tables, topics, moves: () })
+        .map_err(|it| it.to_string())
 }
 
 fn unstorable(why: String) -> String {

@@ -47,6 +47,7 @@ export class Game {
   left(_ctx: unknown): void {}
   migrate(_ctx: unknown, old: object, _from: number): void {
     Object.assign(this, old);
+    listsToTables(this);
   }
 }
 
@@ -144,9 +145,16 @@ function define(state: object, fields: any, names = Object.keys(fields)): void {
   for (const name of names) Object.defineProperty(state, name, { value: fields[name] });
 }
 
-function migrate(old: any, ctx: object, from: number): unknown {
+/** An array that has become a table has a row for each index. */
+function listsToTables(state: any): void {
+  for (const name of game.tables) if (Array.isArray(state[name])) state[name] = { ...state[name] };
+}
+
+function migrate(old: any, ctx: object, { from, deleted = [] }: { from: number; deleted?: string[] }): unknown {
   if (hasInherited()) throw new TypeError("this game was stored by rules in Rust, so its first module must be in Rust too");
-  const fresh = new game();
+  const fresh: any = new game();
+  // What a rule has deleted is not new, so it gets no initial value.
+  for (const name of deleted) game.tables.includes(name) ? (fresh[name] = {}) : delete fresh[name];
   // A state of this very version has been migrated already.
   if (from === game.version || methods.migrate === Game.prototype.migrate) {
     for (const [name, value] of Object.entries(fresh)) {
@@ -158,7 +166,11 @@ function migrate(old: any, ctx: object, from: number): unknown {
     }
     return define(old, fresh, Object.keys(fresh).filter((name) => !Object.hasOwn(old, name)));
   }
-  const result = fresh.migrate(ctx, old, from);
+  const result = methods.migrate.call(fresh, ctx, old, from);
+  if (result?.constructor === Object && !Object.values(fresh).includes(result)) {
+    throw new TypeError("what `migrate` returns is not used; call `super.migrate(ctx, old)` and then change `this`");
+  }
+  listsToTables(fresh);
   for (const name of Object.getOwnPropertyNames(old)) delete old[name];
   define(old, fresh);
   return result;
@@ -181,7 +193,7 @@ function play(rule: string, call: any, account: string, player: string, now: num
       if (!takesDeposits()) throw new TypeError("these rules lack the method `committed`");
       result = methods.committed.call(state, ctx, call);
     } else if (rule === "migrate") {
-      result = migrate(state, ctx, call.from);
+      result = migrate(state, ctx, call);
     } else {
       if (rule === "start") define(state, new game());
       result = method(rule)?.call(state, ctx);
@@ -211,13 +223,25 @@ function readMoves(): void {
 }
 
 /** The mistakes of a patch must not wait for its activation. */
-function checkFields(): void {
-  const fresh: any = new game();
+function checkFields(fresh: any): void {
   for (const name of game.tables) {
     const base = typeof fresh[name] === "object" && fresh[name] !== null && Object.getPrototypeOf(fresh[name]);
     if (base !== Object.prototype && base !== null) throw new TypeError(`the table ${name} must be a field that is a plain object, such as \`${name} = {}\``);
   }
   encode({ ...fresh }, "the state");
+}
+
+/** What the check of a later patch needs to know of these rules. */
+function declared(fresh: object): object {
+  const fields = Object.entries(fresh).flatMap(([name, value]) => (value === undefined ? [] : [name]));
+  const names = new Set<string>();
+  for (let it = methods; it !== Game.prototype; it = Object.getPrototypeOf(it)) {
+    for (const name of Object.getOwnPropertyNames(it)) if (!Object.hasOwn(fresh, name) && !(name in Game.prototype)) names.add(name);
+  }
+  // FNV-1a.
+  let hash = 0x811c9dc5;
+  for (const letter of String(methods.migrate)) hash = Math.imul(hash ^ letter.codePointAt(0)!, 0x01000193) >>> 0;
+  return { fields, methods: [...names], migration: methods.migrate === Game.prototype.migrate ? null : hash.toString(16) };
 }
 
 /** Checks the default export of the game's file, and says its manifest. */
@@ -230,9 +254,10 @@ export function $serve(exported: any, file: string): void {
   requireNames("topics");
   readMoves();
   for (const name of [...Object.keys(moves), "start", "joined", "left", "migrate"]) requireEnding(name);
-  checkFields();
+  const fresh = new game();
+  checkFields(fresh);
   serve(play, Object.setPrototypeOf(Object.fromEntries(tables.map((it) => [it, true])), null));
-  say(Say.Manifest, JSON.stringify({ abi: topics.length ? 2 : 1, version, tables, topics, moves: game.moves, stored_by: game.storedBy }));
+  say(Say.Manifest, JSON.stringify({ abi: 2, version, tables, topics, moves: game.moves, stored_by: game.storedBy, ...declared(fresh) }));
 }
 
 // The rest makes the globals fit for rules.

@@ -94,6 +94,12 @@ pub(crate) trait Link {
         true
     }
 
+    /// The version of the ledger, as far as it has got.
+    #[cfg(feature = "member")]
+    fn ledger_version(&self) -> murmuration_chain::types::LedgerVersion {
+        Default::default()
+    }
+
     /// What its key as a dealer follows from. It must be the same in every session, and in no other world.
     fn dealers_seed(&self) -> Option<[u8; 32]> {
         None

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Identity, Post};
+use murmuration_chain::types::{Identity, LedgerVersion, Post};
 use murmuration_module::ModuleId;
 
 use super::stuck::{Cause, UNCOVERED};
@@ -18,6 +18,9 @@ use crate::{MoveId, News, Outcome};
 const NOT_STUCK: &str = "this game is not stuck, so activate without `rescue`";
 const STUCK: &str = "this game is stuck, and would never reach the activation. Activate with `rescue`, to have every \
     game play all later moves again on the new rules";
+const OLD_LEDGER: &str = "this module is built for ABI 2, which needs ledger version 4, so that no peer of an earlier \
+    release plays on by the old rules. Update the world's peers, and activate it once `murmuration status` shows that \
+    version. Until then, build patches with the earlier release";
 
 /// What the owner has asked for. Its peer has the module on the disk.
 pub(crate) struct Order {
@@ -41,6 +44,8 @@ struct Signed {
     /// Those before this number have been accepted. A peer may never take all at once.
     from: u64,
     is_sent: bool,
+    /// It is published only in a ledger of this version or a later one.
+    ledger: LedgerVersion,
 }
 
 impl Engine {
@@ -104,7 +109,8 @@ impl Engine {
             }
             Halt::Stuck(words) => words,
         };
-        let mut topics = topics_of(self.library.get(module).map_err(words)?.module().manifest())?;
+        let manifest = self.library.get(module).map_err(words)?.module().manifest().clone();
+        let (mut topics, ledger) = (topics_of(&manifest)?, self.least_ledger(manifest.abi));
         self.try_out(terms, module).map_err(words)??;
         // A batch stops at its first failure, so an activation is settled only once every topic has had it.
         topics.sort_by_key(|it| *it == self.topic);
@@ -112,7 +118,14 @@ impl Engine {
         let numbers = UNNUMBERED - topics.len() as u64..;
         let posts = topics.into_iter().map(|topic| Post { topic, payload: payload.clone() });
         let events = posts.zip(numbers).map(|(post, number)| (number, post)).collect();
-        Ok(Signed { terms, events, from: 0, is_sent: false })
+        Ok(Signed { terms, events, from: 0, is_sent: false, ledger })
+    }
+
+    /// A peer that knows only ABI 1 would refuse a later module and play on, so the ledger must have stopped it first.
+    /// Where there are no rules yet, it has nothing to play on with, and a stored game holds the ledger back.
+    fn least_ledger(&self, abi: u32) -> LedgerVersion {
+        let is_first = matches!(&self.mode, Mode::Stuck(it) if it.cause == Cause::NoRules);
+        if abi >= 2 && !is_first { LedgerVersion::V4 } else { LedgerVersion(0) }
     }
 
     /// The last serial number, and where an activation must take effect if not at its own position.
@@ -177,6 +190,13 @@ impl Engine {
     }
 
     pub(super) fn send_patch(&mut self, link: &mut dyn Link) {
+        // A recovery may take the ledger back, so this is asked whenever the events are due.
+        let is_early = |it: &mut Patching| {
+            it.signed.as_ref().is_some_and(|it| !it.is_sent && link.ledger_version() < it.ledger)
+        };
+        if let Some(Patching { order, .. }) = self.patches.pop_front_if(is_early) {
+            self.refuse_patch(order.id, OLD_LEDGER.into());
+        }
         // Otherwise this peer's crash would leave every game waiting for the module.
         if let Some(Patching { signed: Some(signed), order }) = self.patches.front_mut()
             && !signed.is_sent

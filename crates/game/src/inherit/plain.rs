@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use murmuration_module::{Language, Manifest, State};
+use murmuration_module::{Field, Language, Manifest, State};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
@@ -203,8 +203,12 @@ pub(super) fn plain(
     };
     let (state, timers) =
         read.ok_or("the stored game is damaged, or is not of the language that `storedBy` names")?;
-    let state = State::from_json(&state)
+    let mut state = State::from_json(&state)
         .map_err(|it| format!("the stored game cannot go on, since {it}"))?;
+    // A stored object may be too large to read at once, and its rows read as its members did.
+    let mut objects = manifest.tables.clone();
+    objects.retain(|it| matches!(state.field(it), Some(Field::Plain(it)) if it.starts_with('{')));
+    state.reshape(&objects);
     Ok(Plain { state, bytes: None, timers })
 }
 

@@ -379,6 +379,10 @@ impl Link for Member {
         outcome.is_some_and(|it| it.is_ok())
     }
 
+    fn ledger_version(&self) -> murmuration::LedgerVersion {
+        self.node.status().ledger_version
+    }
+
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError> {
         self.module.take_if(|it| it.0 != id);
         let (_, fetch) = self.module.get_or_insert_with(|| (id, self.node.fetch_module(id.0)));

@@ -38,6 +38,18 @@ pub(crate) fn class(members: &str) -> Bytes {
     murmuration_script::build(file.path()).unwrap().into()
 }
 
+/// The same JavaScript rules in a module that names another ABI.
+pub(crate) fn of_abi(abi: u8, module: &Bytes) -> Bytes {
+    let (mut file, words) = (module.to_vec(), b"abi: 2,");
+    let at = file.windows(words.len()).rposition(|it| it == words).unwrap();
+    file[at + 5] = b'0' + abi;
+    file.into()
+}
+
+pub(crate) fn of_abi_1(module: &Bytes) -> Bytes {
+    of_abi(1, module)
+}
+
 /// Loads each module once.
 fn load(file: &[u8]) -> Result<Module, LoadError> {
     static LOADED: Mutex<BTreeMap<ModuleId, Result<Module, LoadError>>> =

@@ -327,3 +327,81 @@ fn the_owner_can_patch_past_a_module_that_has_been_lost() {
     town.converge();
     assert_eq!(town.read(bob, &[]), json!({"sum": 100, "versions": [1, 2, 3]}));
 }
+
+#[test]
+fn abi_2_waits_for_ledger_4_and_no_activation_goes_back() {
+    let (mut town, ann, bob) = pair(&of_abi_1(&VERSIONS[0]));
+    town.ledger = LedgerVersion::V3;
+    assert_refused(town.activate(ann, &VERSIONS[1], false), "ledger version 4");
+    assert!(town.log.is_empty());
+    assert_eq!(town.activate(ann, &of_abi_1(&VERSIONS[1]), false), Outcome::Taken);
+    town.ledger = LedgerVersion::V4;
+    assert_eq!(town.activate(ann, &VERSIONS[1], false), Outcome::Taken);
+    let earlier = of_abi_1(&VERSIONS[2]);
+    assert_refused(town.activate(ann, &earlier, false), "plays by ABI 2");
+    force(&mut town, &OWNER, u64::MAX, &earlier);
+    assert_eq!(town.peers[bob].screen.view.module(), Some(ModuleId::of(&VERSIONS[1])));
+}
+
+#[test]
+fn a_worlds_first_rules_need_no_later_ledger() {
+    let (mut town, ann, _) = pair(&of_abi_1(&counter(1, "start() { null.x; }")));
+    town.ledger = LedgerVersion::V3;
+    assert_eq!(town.activate(ann, &VERSIONS[0], false), Outcome::Taken);
+}
+
+#[test]
+fn a_game_stops_at_an_abi_that_it_does_not_know() {
+    let (mut town, ann, _) = pair(&VERSIONS[0]);
+    let later = of_abi(3, &VERSIONS[1]);
+    town.modules.insert(ModuleId::of(&later), later.clone());
+    let terms = Terms { serial: 1, module: ModuleId::of(&later).0, base: None };
+    for payload in [terms.sign(&town.world, &OWNER), ADD.into()] {
+        town.push(PeerId([9; 32]), Post { topic: None, payload });
+    }
+    town.run_until(|it| {
+        it.peers[ann].waits_for(Wait::Rules).is_some_and(|it| it.contains("ABI 3"))
+    });
+    assert_ne!(town.read(ann, &["sum"]), 1);
+}
+
+#[test]
+fn a_migration_gets_an_array_as_it_was_stored() {
+    let table = |migration: &str| {
+        class(&format!(
+            "static version = 2; static tables = ['offers']; offers = {{}}; {migration}"
+        ))
+    };
+    let looping = "migrate(ctx, old) { for (let at = 0; at < old.offers.length; at++) this.offers[`n${at}`] = old.offers[at]; }";
+    let indexed = json!({"0": "sword", "1": "boat"});
+    for (migration, offers) in [
+        (looping, json!({"n0": "sword", "n1": "boat"})),
+        ("", indexed.clone()),
+        (
+            "migrate(ctx, old) { super.migrate(ctx, old); if (Array.isArray(this.offers)) null.x; }",
+            indexed.clone(),
+        ),
+        ("migrate(ctx, old) { this.offers = old.offers; }", indexed),
+    ] {
+        let (mut town, ann, _) = pair(&of_abi_1(&class("offers = ['sword', 'boat'];")));
+        assert_eq!(town.activate(ann, &table(migration), false), Outcome::Taken);
+        assert_eq!(town.read(ann, &["offers"]), offers);
+    }
+}
+
+#[test]
+fn a_field_that_a_rule_has_deleted_stays_deleted() {
+    let hunt = |version: u32, more: &str| {
+        class(&format!(
+            "static version = {version}; static moves = {{ add: [] }}; prize = 'crown'; add() {{ delete this.prize; }} {more}"
+        ))
+    };
+    let (mut town, ann, _) = pair(&hunt(1, ""));
+    add(&mut town, ann, 1);
+    town.converge();
+    let taking = "tax = 1; rent = 2; migrate(ctx, old) { super.migrate(ctx, old); }";
+    for module in [hunt(1, "tax = 1;"), hunt(2, taking)] {
+        assert_eq!(town.activate(ann, &module, false), Outcome::Taken);
+    }
+    assert_eq!(town.read(ann, &[]), json!({"tax": 1, "rent": 2}));
+}

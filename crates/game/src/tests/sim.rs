@@ -19,6 +19,7 @@ pub(super) struct Town {
     /// Members that run no game.
     pub bystanders: usize,
     pub naming: Option<Naming>,
+    pub ledger: LedgerVersion,
     pub sealed: Vec<(Bookmark, Bytes)>,
     pub modules: BTreeMap<ModuleId, Bytes>,
     /// What has been published, for the next round.
@@ -170,6 +171,10 @@ impl Link for Wire<'_> {
         Some(self.id.0)
     }
 
+    fn ledger_version(&self) -> LedgerVersion {
+        self.town.ledger
+    }
+
     fn members(&self) -> usize {
         1 + self.town.peers.len() + self.town.bystanders
     }
@@ -221,6 +226,7 @@ impl Town {
             history,
             bystanders: 0,
             naming: None,
+            ledger: LedgerVersion::NEWEST,
             sealed,
             modules: [(ModuleId::of(module), module.clone())].into(),
             wire,

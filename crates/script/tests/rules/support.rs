@@ -80,8 +80,9 @@ impl Playing {
     pub fn patch(&mut self, module: &Module) -> Ran {
         let from = self.instance.module().manifest().version;
         self.instance = module.instance();
+        let ran = self.run("migrate", json!({ "from": from }), Limits::LARGE);
         self.state.reshape(&module.manifest().tables);
-        self.run("migrate", json!({ "from": from }), Limits::LARGE)
+        ran
     }
 
     pub fn text(&self) -> String {
