@@ -196,7 +196,8 @@ fn a_bid_with_a_deposit_counts_only_if_the_rules_take_that_and_pays_once() {
 
 #[test]
 fn the_records_bytes_are_pinned() {
-    let mut room = Room::new();
+    let mut room =
+        Room(Device::new(0, None, Outbox::default(), &Device::begin(&of_abi_1(&AUCTION))));
     room.visit(1, Some("ann"), Some(90), Duration::ZERO);
     for payload in [&b"\xfe\x01\x05\0\0\0\x08[\"pass\"]"[..], b"\xfe\x01\x09\0\0\0\x017"] {
         room.0.apply(PeerId([1; 32]), 0, payload.into());

@@ -69,13 +69,15 @@ fn accounts(peers: &[usize]) -> Value {
 #[test]
 fn a_world_that_never_draws_has_no_events_of_dealers_and_ignores_any() {
     let mut town = town_of(3);
-    let secret = Secret::new([1; 32]);
+    let record = |town: &Town| town.peers[0].screen.view.replica.as_ref().unwrap().record.0.clone();
+    town.converge();
+    let (at_first, secret) = (record(&town), Secret::new([1; 32]));
     for message in [Message::Check, Message::Application(secret.key(), secret.prove(&[1; 32]))] {
         town.push(PeerId([1; 32]), message.encode().into());
     }
     (0..100).for_each(|_| town.round());
-    let record = &town.peers[0].screen.view.replica.as_ref().unwrap().record;
-    assert_eq!((town.log.len(), record.0.bytes()), (2, 0));
+    // Those two entries describe the module.
+    assert_eq!((town.log.len(), at_first.len(), record(&town)), (2, 2, at_first));
 }
 
 #[test]
