@@ -31,6 +31,23 @@ fn held_descriptors() -> Vec<i32> {
     murmuration_bridge::forks::held()
 }
 
+/// Changes the handler in Python's own table. Python would also replace one that native code has given the system.
+#[pyfunction]
+fn set_python_handler(number: i32, handler: &Bound<'_, PyAny>) -> PyResult<()> {
+    let set = handler.py().import("_signal")?.getattr("signal")?;
+    #[cfg(unix)]
+    #[expect(unsafe_code, reason = "the signal gets back the very action that it had")]
+    unsafe {
+        let mut action = std::mem::MaybeUninit::uninit();
+        if libc::sigaction(number, std::ptr::null(), action.as_mut_ptr()) == 0 {
+            let result = set.call1((number, handler));
+            libc::sigaction(number, action.as_ptr(), std::ptr::null_mut());
+            return result.map(drop);
+        }
+    }
+    set.call1((number, handler)).map(drop)
+}
+
 #[pyfunction]
 fn build_game(py: Python<'_>, rules: PathBuf) -> PyResult<Vec<u8>> {
     py.detach(|| murmuration_script::build(rules))
@@ -62,6 +79,7 @@ impl Answers {
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(build_game, module)?)?;
+    module.add_function(wrap_pyfunction!(set_python_handler, module)?)?;
     module.add_function(wrap_pyfunction!(held_descriptors, module)?)?;
     module.add_function(wrap_pyfunction!(open_bridge, module)?)
 }

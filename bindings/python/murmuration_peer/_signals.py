@@ -9,6 +9,8 @@ from contextlib import ExitStack, contextmanager
 from types import FrameType
 from typing import Any
 
+from ._native import set_python_handler
+
 _SIGNALS = sorted(_signal.valid_signals())
 
 
@@ -36,7 +38,7 @@ def signals_held() -> Iterator[None]:
             handler = _signal.getsignal(number)
             if callable(handler):
                 held[number] = _Held(handler, come)
-                _signal.signal(number, held[number])
+                set_python_handler(number, held[number])
         yield
     finally:
         with ExitStack() as handlers:
@@ -46,6 +48,6 @@ def signals_held() -> Iterator[None]:
 
 def _release(number: int, stand_in: _Held, come: dict[int, Any]) -> None:
     stand_in.come = None
-    _signal.signal(number, stand_in.handler)
+    set_python_handler(number, stand_in.handler)
     if number in come:
         stand_in.handler(number, come[number])

@@ -1,5 +1,6 @@
 """Ctrl-C, wherever in the package it comes, takes no item from a stream."""
 
+import faulthandler
 import random
 import signal
 import time
@@ -12,6 +13,7 @@ from conftest import Daemon
 
 from murmuration_peer import Event, Peer
 from murmuration_peer._peer import _Read
+from murmuration_peer._signals import signals_held
 
 
 def read_under_interrupts(source: Any, polls: bool = False, only_in: str = "") -> None:
@@ -70,3 +72,16 @@ def test_a_reader_takes_no_lock_that_the_peers_answers_need(
 @pytest.mark.parametrize("only_in", ["", "_game.py"])  # the second is where items wait
 def test_an_interrupted_clients_stream_loses_nothing(peers: list[Daemon], only_in: str) -> None:
     read_under_interrupts(peers[0].client, only_in=only_in)
+
+
+def test_holding_signals_leaves_the_handler_of_native_code(tmp_path: Path) -> None:
+    come: list[int] = []
+    before = signal.signal(signal.SIGUSR1, lambda number, _: come.append(number))
+    with (tmp_path / "report").open("w") as report:
+        faulthandler.register(signal.SIGUSR1, file=report)
+        with signals_held():
+            signal.raise_signal(signal.SIGUSR1)
+        signal.raise_signal(signal.SIGUSR1)
+        faulthandler.unregister(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
+    assert not come and (tmp_path / "report").read_text().count("Current thread") == 2

@@ -16,7 +16,7 @@ use std::task::{Context, Poll, ready};
 use hyper::Request;
 use hyper::body::Body;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
@@ -24,6 +24,13 @@ use tokio::sync::{mpsc, oneshot};
 const MAX_CLOSED: usize = 1 << 16;
 /// Enough for the first line of a request that publishes.
 const OPENING_BYTES: usize = 32;
+/// No system takes more in one write.
+const MAX_PARTS: usize = 1024;
+/// A plain vectored write to a client that has hung up raises SIGPIPE, which ends a program in C.
+#[cfg(unix)]
+const NO_SIGNAL: i32 = libc::MSG_NOSIGNAL;
+#[cfg(not(unix))]
+const NO_SIGNAL: i32 = 0;
 
 /// How many times keys have been closed. It stands in for a clock.
 pub(crate) type Epoch = u64;
@@ -288,9 +295,11 @@ impl AsyncWrite for Watched {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let parts = &parts[..parts.len().min(MAX_PARTS)];
+        let send = || SockRef::from(&self.0.stream).send_vectored_with_flags(parts, NO_SIGNAL);
         loop {
             ready!(self.0.stream.poll_write_ready(cx))?;
-            match self.0.stream.try_write_vectored(parts) {
+            match self.0.stream.try_io(Interest::WRITABLE, send) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 written => return Poll::Ready(written),
             }

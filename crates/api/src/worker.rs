@@ -17,7 +17,10 @@ impl Worker {
         let runtime = prepare(Builder::new_current_thread().enable_time()).build()?;
         let (stop, stopped) = oneshot::channel();
         let worker = Self { runtime: runtime.handle().clone(), _stop: stop };
-        std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(stopped))?;
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            murmuration::block_sigpipe();
+            runtime.block_on(stopped)
+        })?;
         Ok(worker)
     }
 }

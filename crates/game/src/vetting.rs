@@ -7,7 +7,8 @@ const MAX_DEPTH: usize = 32;
 
 /// Bytes from any peer, if they are JSON with finite numbers, whole characters and little nesting.
 pub(crate) fn vetted(json: &[u8]) -> Option<&RawValue> {
-    Levels(MAX_DEPTH).deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()?;
+    let read = || Levels(MAX_DEPTH).deserialize(&mut serde_json::Deserializer::from_slice(json));
+    murmuration_module::with_default_floats(read).ok()?;
     serde_json::from_slice(json).ok()
 }
 

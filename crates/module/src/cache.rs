@@ -2,10 +2,11 @@
 //!
 //! Wasmtime's own cache has no checksum, so one flipped bit there was run as machine code. Here a file is the hash of its
 //! name and its code, and then the code. One that is damaged or half written is compiled again.
+//! Anyone can compute that hash, so the folder and its files count only if no other user can have written them.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -26,7 +27,7 @@ impl Cached {
     /// A machine with no home directory has none, and compiles in each process.
     pub fn of(engine: &Engine, code: &[u8]) -> Option<Self> {
         let user = directories_next::BaseDirs::new().filter(|_| code.len() >= LEAST_CODE_BYTES)?;
-        Some(Self::within(&user.cache_dir().join("murmuration-rules"), engine, code))
+        Some(Self::within(&user.cache_dir().join("murmuration-code"), engine, code))
     }
 
     fn within(folder: &Path, engine: &Engine, code: &[u8]) -> Self {
@@ -46,11 +47,11 @@ impl Cached {
     }
 
     pub fn load(&self, engine: &Engine) -> Option<Module> {
-        let file = fs::read(self.path()).ok()?;
+        let (mut opened, mut file) =
+            (open(&self.path(), File::options().read(true)).ok()?, Vec::new());
+        opened.read_to_end(&mut file).ok()?;
         let (_, compiled) = file.split_first_chunk().filter(|it| *it.0 == self.checksum(it.1))?;
-        _ = File::options()
-            .append(true)
-            .open(self.path())
+        _ = open(&self.path(), File::options().append(true))
             .map(|it| it.set_modified(SystemTime::now()));
         #[expect(
             unsafe_code,
@@ -61,9 +62,44 @@ impl Cached {
 
     pub fn store(&self, module: &Module) -> io::Result<()> {
         let compiled = module.serialize().map_err(io::Error::other)?;
-        fs::create_dir_all(&self.folder)?;
-        fs::write(self.path(), [&self.checksum(&compiled)[..], &compiled].concat())?;
+        let mut folder = fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut folder, 0o700);
+        folder.recursive(true).create(&self.folder)?;
+        require_own(&fs::symlink_metadata(&self.folder)?)?;
+        _ = fs::remove_file(self.path());
+        open(&self.path(), File::options().write(true).create_new(true))?
+            .write_all(&[&self.checksum(&compiled)[..], &compiled].concat())?;
         trim(&self.folder, MOST_BYTES)
+    }
+}
+
+/// Opens a file that is this user's alone.
+fn open(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+    require_own(&fs::symlink_metadata(path.parent().unwrap_or(path))?)?;
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::OpenOptionsExt;
+        options.mode(0o600).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+    }
+    let file = options.open(path)?;
+    require_own(&file.metadata()?).map(|()| file)
+}
+
+/// Windows keeps others out of a user's folders by itself.
+fn require_own(facts: &fs::Metadata) -> io::Result<()> {
+    #[cfg(unix)]
+    #[expect(unsafe_code, reason = "`geteuid` has no arguments, and cannot fail")]
+    let is_foreign = {
+        use std::os::unix::fs::MetadataExt;
+        facts.uid() != unsafe { libc::geteuid() } || facts.mode() & 0o022 != 0
+    };
+    #[cfg(not(unix))]
+    let is_foreign = false;
+    if is_foreign || facts.is_symlink() {
+        Err(io::ErrorKind::PermissionDenied.into())
+    } else {
+        Ok(())
     }
 }
 
@@ -114,4 +150,33 @@ fn damaged_code_is_never_loaded_and_the_folder_has_a_limit() {
         .unwrap();
     trim(folder.path(), others.len() as u64).unwrap();
     assert!(!one.path().exists() && other.load(&engine).is_some());
+}
+
+#[cfg(all(test, unix))]
+#[test]
+fn code_that_another_user_can_have_written_is_never_loaded() {
+    use std::os::unix::fs::{PermissionsExt, chown, symlink};
+    let (home, engine) = (tempfile::tempdir().unwrap(), Engine::default());
+    let code = wat::parse_str("(module)").unwrap();
+    let cached = Cached::within(&home.path().join("cache"), &engine, &code);
+    cached.store(&Module::new(&engine, &code).unwrap()).unwrap();
+    for path in [cached.path(), cached.folder.clone()] {
+        let facts = fs::metadata(&path).unwrap();
+        for mode in [0o720, 0o702] {
+            fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+            assert!(cached.load(&engine).is_none());
+        }
+        fs::set_permissions(&path, facts.permissions()).unwrap();
+        let (owner, aside) =
+            (std::os::unix::fs::MetadataExt::uid(&facts), home.path().join("aside"));
+        // Only root can give a file away.
+        if chown(&path, Some(owner + 1), None).is_ok() {
+            assert!(cached.load(&engine).is_none());
+            chown(&path, Some(owner), None).unwrap();
+        }
+        fs::rename(&path, &aside).and_then(|()| symlink(&aside, &path)).unwrap();
+        assert!(cached.load(&engine).is_none());
+        fs::remove_file(&path).and_then(|()| fs::rename(&aside, &path)).unwrap();
+        assert!(cached.load(&engine).is_some());
+    }
 }

@@ -6,6 +6,7 @@
 
 #[cfg(feature = "wasmtime")]
 mod cache;
+mod floats;
 mod host;
 mod instrument;
 mod json;
@@ -16,9 +17,11 @@ mod module;
 #[cfg(feature = "wasmtime")]
 mod native;
 mod outcome;
+mod stack;
 mod state;
 mod store;
 
+pub use floats::with_default_floats;
 pub use host::Host;
 pub use json::Shape;
 pub use limits::Limits;
@@ -28,6 +31,7 @@ pub use module::{Instance, Module, Prepared};
 pub use outcome::{
     Failure, Language, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer, Verdict,
 };
+pub use stack::with_stack;
 pub use state::{Entry, Field, State, Unwritable};
 pub use store::{Damaged, Entries, Store};
 

@@ -33,6 +33,11 @@ pub trait Machine: Portable {
     /// Calls the export `enter`, and has `host` answer the import meanwhile. `Host` has a default, so it can be
     /// swapped into wherever the import finds it, and back.
     fn enter(&mut self, entry: i32, argument: i64, host: &mut Host) -> Result<i64, Stop>;
+
+    /// Whether it stopped for lack of the engine's own stack, of which a new instance has more.
+    fn was_cramped(&self) -> bool {
+        false
+    }
 }
 
 /// Why [`Machine::enter`] did not return.

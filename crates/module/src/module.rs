@@ -151,7 +151,13 @@ impl Program {
     fn start(&self) -> Result<(Box<dyn Machine>, String), LoadError> {
         let mut machine = self.compiled.instantiate()?;
         let mut host = Host::new(None, self.source.clone(), Limits::INIT);
-        self.run(&mut *machine, Entry::Init, &mut host)?;
+        match self.run(&mut *machine, Entry::Init, &mut host) {
+            Err(_) if machine.was_cramped() => {
+                drop(machine);
+                return self.start();
+            }
+            ran => ran?,
+        };
         let why = match (host.verdict, host.manifest) {
             (Verdict::Failed(_, words) | Verdict::Refused(words), _) => {
                 format!("it failed to start: {words}")
@@ -235,7 +241,7 @@ fn out_of_steps(limit: u64) -> String {
 }
 
 /// Runs a module's rules, one at a time. Each starts from the memory that `init` left, so it does not matter which
-/// instance runs which. The calling thread needs 2 MiB of stack.
+/// instance runs which.
 pub struct Instance {
     module: Module,
     machine: Option<Box<dyn Machine>>,
@@ -276,10 +282,16 @@ impl Instance {
                 }
             };
         let mut host = Host {
-            inherited,
+            inherited: inherited.clone(),
             ..Host::new(Some(state.clone()), Bytes::copy_from_slice(input), limits)
         };
-        let steps = program.run(&mut *machine, Entry::Rule, &mut host)?;
+        let steps = match program.run(&mut *machine, Entry::Rule, &mut host) {
+            Err(_) if machine.was_cramped() => {
+                drop((machine, host));
+                return self.run_inheriting(state, input, limits, inherited);
+            }
+            steps => steps?,
+        };
         let reset = order(&mut *machine, Entry::Reset, 0)? as u64;
         self.machine = (reset & 1 == 0).then_some(machine);
 

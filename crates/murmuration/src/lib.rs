@@ -40,6 +40,7 @@ mod error;
 mod first_uses;
 #[doc(hidden)]
 pub mod forks;
+mod game_files;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
@@ -116,6 +117,8 @@ pub use options::Options;
 pub use pending::Pending;
 pub use rest::SuspendError;
 #[doc(hidden)]
+#[doc(hidden)]
+pub use runtime::block_sigpipe;
 pub use runtime::runtime;
 pub use seam::WireStats;
 pub use showdown::ShowdownError;

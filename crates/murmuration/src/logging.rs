@@ -50,6 +50,7 @@ fn start_thread() -> SyncSender<Job> {
     let (jobs, queue) = sync_channel::<Job>(MAX_WAITING);
     // Without the thread the queue is closed, and every line counts as dropped.
     _ = std::thread::Builder::new().name("murmuration-log".into()).spawn(move || {
+        crate::block_sigpipe();
         for job in queue {
             job();
             if WAITING.load(SeqCst) == 1

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::codec::prefix;
 use murmuration_core::{BlobOffer, Identity};
 
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::{ModuleStore, read_bounded};
 use crate::disk::secret_file::{if_present, is_present, write_whole};
 use crate::error::ModuleError;
+use crate::game_files::game_files;
 use crate::module_source::ModuleSource;
 use crate::node::State;
 use crate::order::Order;
@@ -51,17 +51,27 @@ pub(crate) fn open_store(
     if let Some(module) = options.game.as_ref().map(ModuleSource::read).transpose()? {
         let hash = blake3::hash(&module).into();
         let is_private = path.as_ref().is_none_or(|it| *it == options.data_dir.join(WORLD_FILE));
-        let mut named = options.world.world.clone();
-        named.set_module(hash);
-        if named == options.world.world || (path.is_none() && dir.has_been_in(&named)?) {
-            options.world.world = named;
-        } else if founds && is_private && !is_present(&options.data_dir.join("world-id"))? {
+        let held = held_as(&store, hash, &module)?;
+        let mut founding = None;
+        for &it in [&hash].into_iter().chain(&held) {
+            let mut named = options.world.world.clone();
+            named.set_module(it);
+            if named == options.world.world || (path.is_none() && dir.has_been_in(&named)?) {
+                (options.world.world, founding) = (named, Some(it));
+                break;
+            }
+        }
+        let is_new = founds && is_private && !is_present(&options.data_dir.join("world-id"))?;
+        if founding.is_none() && is_new {
             options.world.set_module(hash)?;
             recertify_host(&options.world.world, &options.data_dir)?;
-        } else if store.find(prefix(&hash)).is_none() {
+            founding = Some(hash);
+        } else if founding.is_none() && held.is_empty() {
             return Err(ModuleError::NotTheWorlds.into());
         }
-        store.keep(&module)?;
+        if founding == Some(hash) || held.contains(&hash) {
+            store.keep(&module)?;
+        }
     }
     if let Some(hash) = options.world.world.module().filter(|_| options.found)
         && store.read(hash)?.is_none()
@@ -75,6 +85,19 @@ pub(crate) fn open_store(
         }
     }
     Ok(store)
+}
+
+/// The stored modules that have these rules: this one, and those that other releases have built from the same files.
+fn held_as(store: &ModuleStore, hash: [u8; 32], module: &[u8]) -> Result<Vec<[u8; 32]>, FileError> {
+    let (files, mut held) = (game_files(module), Vec::new());
+    for other in store.hashes() {
+        if other == hash
+            || (files.is_some() && store.read(other)?.is_some_and(|it| game_files(&it) == files))
+        {
+            held.push(other);
+        }
+    }
+    Ok(held)
 }
 
 impl Node {

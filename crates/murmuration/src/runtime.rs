@@ -11,6 +11,16 @@ pub fn runtime() -> std::io::Result<Runtime> {
     Builder::new_current_thread().event_interval(2).enable_all().build()
 }
 
+/// Has a write to a closed pipe or socket only fail, on this thread and on those that it starts. Each of the library's
+/// threads that writes begins with it, since a program in C dies of SIGPIPE unless it has said otherwise.
+pub fn block_sigpipe() {
+    #[cfg(unix)]
+    {
+        use nix::sys::signal::{SigSet, Signal};
+        _ = SigSet::from(Signal::SIGPIPE).thread_block();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

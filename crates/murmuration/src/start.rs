@@ -56,7 +56,12 @@ impl Node {
             Err(error) => drop(reply.send(Err(StartError::Thread(error)))),
         };
         let thread = std::thread::Builder::new().name("murmuration".into());
-        thread.spawn(host).map_err(StartError::Thread)?;
+        thread
+            .spawn(|| {
+                crate::block_sigpipe();
+                host()
+            })
+            .map_err(StartError::Thread)?;
         started.wait()
     }
 

@@ -22,6 +22,9 @@ use crate::imports::{Files, PRELUDE};
 use crate::section::Source;
 use crate::translate::translate;
 
+/// The parser recurses as deeply as a file nests, which is far in a long sum.
+const STACK_BYTES: usize = 256 << 20;
+
 /// Why rules could not be built.
 #[derive(Debug, thiserror::Error)]
 pub enum BuildError {
@@ -49,7 +52,13 @@ pub enum BuildError {
 ///
 /// The same files give the same bytes, in any folder and with any line endings.
 pub fn build(path: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
-    let mut files = Files::new(path.as_ref())?;
+    let path = path.as_ref();
+    murmuration_module::with_stack(STACK_BYTES, || pack(path))
+        .map_err(|cause| BuildError::Read { path: path.into(), cause })?
+}
+
+fn pack(path: &Path) -> Result<Vec<u8>, BuildError> {
+    let mut files = Files::new(path)?;
     let mut games = Vec::new();
     while let Some((path, name)) = files.get(games.len()) {
         let text = read(&path)?;

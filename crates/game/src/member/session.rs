@@ -87,8 +87,11 @@ impl JsonSession {
         }
         let (mut showing, own) = (Showing::new(shared.clone()), shared.clone());
         let run = move || {
+            murmuration::block_sigpipe();
             let ran = catch_unwind(AssertUnwindSafe(|| {
-                own.run(&opening, is_stepwise, (&inbox, &mut showing))
+                murmuration_module::with_default_floats(|| {
+                    own.run(&opening, is_stepwise, (&inbox, &mut showing))
+                })
             }));
             let error = ran.unwrap_or(Err(Stopped::Panicked.into())).err();
             let error = error.unwrap_or(Stopped::Shutdown.into());

@@ -3,6 +3,8 @@
 mod accounts;
 mod checks;
 mod desyncs;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod embedded;
 mod exports;
 mod faults;
 mod patches;

@@ -71,8 +71,13 @@ impl ModuleStore {
     /// Stores a module durably, and returns its hash.
     pub fn keep(&self, bytes: &[u8]) -> Result<Hash, FileError> {
         let (hash, _turn) = (blake3::hash(bytes).into(), lock(&self.change));
-        create_private_dir(&self.data_dir.join(FOLDER))?;
-        write_whole(&path_of(&self.data_dir, hash), bytes, true)?;
+        let folder = self.data_dir.join(FOLDER);
+        create_private_dir(&folder)?;
+        // A second copy would need room, which a peer that starts in order to trim its log may lack.
+        match stored_module(&self.data_dir, hash) {
+            Ok(Some(_)) => sync_dir(&folder).map_err(FileError::at(&folder))?,
+            _ => write_whole(&path_of(&self.data_dir, hash), bytes, true)?,
+        }
         sync_dir(&self.data_dir).map_err(FileError::at(&self.data_dir))?;
         lock(&self.held).insert(prefix(&hash), (hash, None));
         Ok(hash)
@@ -91,6 +96,11 @@ impl ModuleStore {
             }
         }
         Ok(bytes)
+    }
+
+    /// The hash of each module that is held.
+    pub fn hashes(&self) -> Vec<Hash> {
+        lock(&self.held).values().map(|it| it.0).collect()
     }
 
     /// The hash of the module that has this name, if it is held.

@@ -84,6 +84,49 @@ fn a_host_starts_again_with_any_module_that_its_world_has_had_and_with_no_other(
     }
 }
 
+/// A module as some release builds it from one file.
+fn built(release: u8, code: &str) -> Bytes {
+    let parts = [&b"<murmuration>"[..], &[release], b"", b"game.js", code.as_bytes(), &[release]];
+    let parts = parts.map(|it| [&(it.len() as u32).to_le_bytes(), it, &[0]].concat()).concat();
+    let section = [&b"\x12murmuration-source"[..], &parts].concat();
+    [&b"\0asm\x01\0\0\0"[..], &[1, 1, release, 0, section.len() as u8], &section].concat().into()
+}
+
+#[test]
+fn a_host_starts_again_with_what_another_release_builds_from_the_same_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = host(dir.path(), Some(built(1, "founding"))).unwrap();
+    let world = node.world().clone();
+    answer(node.keep_module(built(1, "patch"))).unwrap();
+    node.stop().wait();
+    for game in [built(2, "founding"), built(2, "patch")] {
+        let node = host(dir.path(), Some(game)).unwrap();
+        assert_eq!(*node.world(), world);
+        node.stop().wait();
+    }
+    assert_eq!(fs::read_dir(dir.path().join("modules")).unwrap().count(), 2);
+    assert_eq!(
+        host(dir.path(), Some(built(2, "other"))).unwrap_err().code(),
+        ErrorCode::OtherRules
+    );
+}
+
+#[test]
+#[cfg(unix)]
+fn a_start_writes_its_module_again_only_if_that_is_damaged() {
+    use std::os::unix::fs::MetadataExt;
+    let (dir, (game, hash)) = (tempfile::tempdir().unwrap(), module(1));
+    let file = file_of(dir.path(), hash);
+    let file_after_a_start = || {
+        host(dir.path(), Some(game.clone())).unwrap().stop().wait();
+        assert!(fs::read(&file).unwrap() == game);
+        fs::metadata(&file).unwrap().ino()
+    };
+    assert_eq!(file_after_a_start(), file_after_a_start());
+    fs::write(&file, "damaged").unwrap();
+    file_after_a_start();
+}
+
 #[test]
 fn a_world_that_has_run_without_a_module_keeps_its_identity() {
     let dir = tempfile::tempdir().unwrap();
