@@ -108,6 +108,8 @@ pub enum ErrorCode {
     ReadOnly,
     /// A client's event was not delivered in the rounds that it was signed for. Publish it again.
     Expired,
+    /// The world has a module of rules, so its peers make their own snapshots.
+    HasModule,
 }
 
 /// Its name in JSON, such as `disk_full`.

@@ -36,8 +36,7 @@ pub(super) async fn put(
     mut body: Upload,
 ) -> Result<Json<SnapshotReport>, ApiError> {
     if api.game.has_module() {
-        let message = "this world has a module of rules, so its peers make their own snapshots";
-        return Err(ApiError::new(StatusCode::CONFLICT, "has_module", message));
+        return Err(SnapshotError::HasModule.into());
     }
     let upload = api.node.begin_snapshot();
     let Origin { history, checksum } = request::query(&uri)?;
@@ -109,7 +108,9 @@ impl From<SnapshotError> for ApiError {
     fn from(error: SnapshotError) -> Self {
         let status = match error {
             SnapshotError::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            SnapshotError::NotDelivered(_) | SnapshotError::Desync(_) => StatusCode::CONFLICT,
+            SnapshotError::NotDelivered(_)
+            | SnapshotError::Desync(_)
+            | SnapshotError::HasModule => StatusCode::CONFLICT,
             SnapshotError::Stopped(
                 Stopped::GivenUp(_)
                 | Stopped::UnknownHistory(_)

@@ -92,13 +92,13 @@ fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
 async fn search(node: Node, start: Start, has_played: bool) -> Result<Option<Snapshot>, Stopped> {
     match start {
         Start::Newest => match node.own_snapshot(Position(u64::MAX), false).await? {
-            None if !has_played => node.snapshot(Position(0)).await,
+            None if !has_played => node.module_snapshot(Position(0)).await,
             own => Ok(own),
         },
         Start::Before(position) => node.own_snapshot(position, false).await,
         Start::Agreed(position) => node.own_snapshot(position, true).await,
         Start::AtLeast(position) => loop {
-            match node.snapshot(position).await? {
+            match node.module_snapshot(position).await? {
                 None => Delay::new(ASK_AGAIN).await,
                 found => break Ok(found),
             }

@@ -55,7 +55,7 @@ async fn store(node: Node, Due { place, game, corrects, .. }: Due) -> Stored {
     let bytes = apart(move || game.encode()).await.map_err(|it| (it.into(), None))?;
     let stored = match corrects {
         Some(agreed) => node.correct_snapshot(agreed, place, bytes.clone()),
-        None => node.put_snapshot(place, bytes.clone()),
+        None => node.put_module_snapshot(place, bytes.clone()),
     };
     stored.await.map(drop).map_err(|error| (error, offer_of(place.position, &bytes)))
 }

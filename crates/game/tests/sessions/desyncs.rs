@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use murmuration::{Bytes, Node, Position};
+use murmuration::{Bytes, Node, Position, SnapshotError};
 use murmuration_game::*;
 
 use crate::support::*;
@@ -47,7 +47,7 @@ fn outvoted(world: &World) -> (Player, [Node; 2], Position) {
     until!(ann => mods.iter().all(|it| it.status().council.seated));
     let (position, forged) = pay_and_forge(&mut ann, &mut []);
     for node in &mods {
-        until!(ann => node.put_snapshot(position, forged.clone()).wait().is_ok());
+        until!(ann => node.put_module_snapshot(position, forged.clone()).wait().is_ok());
     }
     until!(ann => says(&ann, "The first entries that differ are [[\"coins\",\"0\"]]"));
     (ann, mods, position)
@@ -70,6 +70,17 @@ fn two_modified_peers_replace_no_honest_state_and_the_owner_can_go_on_from_it() 
     ann.game.rescue(&world.owner, BANK.clone()).unwrap();
     until!(ann => ann.game.state().payments() == 501 && ann.node().status().desync.is_none());
     assert!(is_honest(&ann) && ann.game.is_ready());
+}
+
+#[test]
+fn a_program_can_neither_store_a_snapshot_of_its_own_nor_have_its_sessions_replaced() {
+    let world = World::new();
+    let (ann, _mods, position) = outvoted(&world);
+    let (node, held) = (ann.node(), ann.node().snapshots());
+    let stored = node.put_snapshot(position, "the chat so far").wait();
+    assert!(matches!(stored, Err(SnapshotError::HasModule)), "{stored:?}");
+    patiently(|| node.snapshot(position).wait().unwrap().map(drop).ok_or("none".into()));
+    assert!(node.snapshots() == held && node.status().desync.is_some());
 }
 
 #[test]
@@ -96,7 +107,7 @@ fn a_peer_whose_own_snapshot_was_wrong_computes_it_again_from_the_last_agreed_on
     until!(ann, bob => sealed(bob.node()) == position.0);
     let node = bob.node().clone();
     drop(bob);
-    assert!(node.put_snapshot(position, forged).wait().is_err());
+    assert!(node.put_module_snapshot(position, forged).wait().is_err());
 
     let mut bob: Player = Player::new(node);
     bob.pay([777]);
@@ -116,7 +127,7 @@ fn a_split_of_one_against_one_ends_once_the_wrong_game_has_computed_its_state_ag
     let node = Node::start(world.options("bob", Some(ann.node()))).unwrap();
     until!(ann => node.status().council.seated);
     let (position, forged) = pay_and_forge(&mut ann, &mut []);
-    until!(ann => node.put_snapshot(position, forged.clone()).wait().is_ok());
+    until!(ann => node.put_module_snapshot(position, forged.clone()).wait().is_ok());
     until!(ann => ann.has_waited_for(Wait::Desync) && node.status().desync.is_some());
     assert_eq!(sealed(&node), 0, "it is no split");
 

@@ -39,6 +39,14 @@ pub(crate) fn has_native_game(folder: &Path) -> bool {
     fs::metadata(folder.join(HAS_GAME)).is_ok_and(|it| it.len() == 0)
 }
 
+/// Whether a module has run the game in this folder.
+pub(crate) fn has_module_game(folder: &Path) -> Result<bool, FileError> {
+    let path = folder.join(HAS_GAME);
+    Ok(if_present(fs::metadata(&path))
+        .map_err(FileError::at(&path))?
+        .is_some_and(|it| it.len() > 0))
+}
+
 /// The positions of snapshots that only the running peer knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Snapshots {

@@ -267,3 +267,15 @@ fn so_it_does_at_a_seat_that_was_started_as_one_with_no_game() {
     answer(ann.live()).unwrap();
     assert_eq!(sealed_after_a_game_starts(&game, &ann), None);
 }
+
+#[test]
+fn a_programs_snapshots_are_refused_once_a_module_has_run_its_game() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    publish(&ann, &["a move"]);
+    for (note, code) in [("", None), ("module\n", Some(ErrorCode::HasModule))] {
+        std::fs::write(ann.options().data_dir.join(HAS_GAME), note).unwrap();
+        assert_eq!(answer(ann.put_snapshot(ann.place(), note)).err().map(|it| it.code()), code);
+    }
+    assert_eq!(answer(ann.snapshot(Position(0))).unwrap().unwrap().bytes, "");
+}
