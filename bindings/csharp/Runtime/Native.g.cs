@@ -955,6 +955,10 @@ namespace Murmuration
         ///  A client's event was not delivered in the rounds that it was signed for. Publish it again.
         /// </summary>
         Expired,
+        /// <summary>
+        ///  The world has a module of rules, so its peers make their own snapshots.
+        /// </summary>
+        HasModule,
     }
 
     /// <summary>

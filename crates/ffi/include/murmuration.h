@@ -114,6 +114,8 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_READ_ONLY,
   // A client's event was not delivered in the rounds that it was signed for. Publish it again.
   MURMURATION_ERROR_CODE_EXPIRED,
+  // The world has a module of rules, so its peers make their own snapshots.
+  MURMURATION_ERROR_CODE_HAS_MODULE,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -104,7 +104,10 @@ pub use disk::secret_file::write_secret;
 pub use disk::snapshot_store::stored_snapshot;
 pub use disk::start::check_start;
 #[doc(hidden)]
-pub use disk::{data_dir::HAS_GAME, secret_file::link_target, secret_file::write_whole};
+pub use disk::{
+    data_dir::HAS_GAME, secret_file::create_private_dir, secret_file::link_target,
+    secret_file::write_whole,
+};
 pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};

@@ -187,7 +187,8 @@ impl Node {
         }
         let snapshot = snapshot_store.manifests().last().map(|newest| newest.offer().position);
         let has_game = options.data_dir.join(crate::HAS_GAME).exists();
-        peer.allow_leaps(has_game || options.world.world.module().is_some());
+        // An archive needs every round anyway, and their holders may drop them while it leaps.
+        peer.allow_leaps(!log.is_archive() && (has_game || options.world.world.module().is_some()));
         if log.is_archive() {
             peer.insist_on_past();
         }

@@ -37,8 +37,13 @@ impl Peer {
         self.backfill.insists = true;
     }
 
-    /// The next stretch of those that anyone retains: a checkpoint, and the blocks up to the next one. It is empty if
-    /// there are no more. This has no outputs.
+    /// Says whether those are fetched beside a snapshot, and not only after it. Their holders may drop them meanwhile.
+    pub fn hurry_past(&mut self, is_urgent: bool) {
+        self.backfill.is_urgent = is_urgent;
+    }
+
+    /// The next stretch of those that anyone retains: a checkpoint, and the blocks up to the next one, perhaps without
+    /// empty ones at the end. It is empty if there are no more. This has no outputs.
     pub fn take_past(&mut self) -> Option<Vec<Record>> {
         self.backfill.take()
     }
@@ -56,7 +61,7 @@ impl Peer {
     fn may_backfill(&self) -> bool {
         self.replica.as_ref().is_some_and(|it| it.fell_behind().is_none())
             && !self.catchup.is_busy()
-            && !self.snapshots.is_fetching()
+            && (self.backfill.is_urgent || !self.snapshots.is_fetching())
             // Joining goes first, unless the world holds.
             && (self.membership.has_been_live() || self.cx.is_stalled())
     }

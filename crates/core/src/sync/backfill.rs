@@ -2,9 +2,9 @@
 //!
 //! Its ledger names the earlier checkpoints by their hashes. So it replays one *stretch* at a time, from a checkpoint
 //! to the next, and hands that over only if it ends in the right one. That needs nobody's word. Proofs are checked
-//! too, since the peer will serve them.
+//! too, since the peer will serve them. If nobody has the rounds after a stretch's last event, it tries whether those were empty.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,11 +20,15 @@ use crate::sync::checkpoint::Assembly;
 use crate::sync::fetch::{Fetcher, Source};
 use crate::sync::rounds::Rounds;
 use crate::types::codec::unpack;
-use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time};
+use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Scheme, Time};
 use crate::wire::{Message, Object};
 
 /// A tick spends about this long on proofs, so that the peer's votes are not held up.
 const TICK_US: u64 = 4000;
+/// So many empty rounds are tried in a tick. A large world draws a council for each 16.
+const GUESSED_ROUNDS: u64 = 64;
+/// How long a denial waits for the sources to name their next checkpoints. That takes each a read of its log.
+const LEAD_WAIT: Duration = Duration::from_secs(1);
 /// How many members it asks besides its links and its contacts.
 const STRANGERS: usize = 8;
 /// The pause after a try in which servers have failed.
@@ -45,6 +49,8 @@ pub(crate) struct Skipped {
 pub(crate) struct Backfill {
     /// It is patient even where it had no choice.
     pub insists: bool,
+    /// It does not wait for a snapshot that is being fetched.
+    pub is_urgent: bool,
     /// It looks for what was given up before, so it tries silent peers only once.
     is_repeated: bool,
     /// The positions after the start, through the end.
@@ -62,6 +68,8 @@ struct Job {
     retained: usize,
     /// But a log can have holes too. So it does not pass over the next checkpoint that each source says that it has.
     leads: BTreeMap<PeerId, Option<Round>>,
+    /// The sources that have yet to name one, and until when they are waited for.
+    awaited_leads: (BTreeSet<PeerId>, Time),
     stage: Stage,
     fetcher: Fetcher,
     /// Chooses the strangers.
@@ -92,12 +100,30 @@ struct Replay {
     tip: Arc<Ledger>,
     rounds: Rounds,
     records: Vec<Record>,
+    /// The tip, and then nothing but empty rounds.
+    guess: Option<Arc<Ledger>>,
 }
 
 impl Replay {
     fn from(start: Arc<Ledger>) -> Self {
         let records = vec![Record::Checkpoint(Arc::new(Checkpoint::bare(start.clone())))];
-        Self { tip: start, rounds: Rounds::default(), records }
+        Self { tip: start, rounds: Rounds::default(), records, guess: None }
+    }
+
+    /// Goes on trying whether empty rounds lead from the tip to `end`, and moves the tip there if so. Returns false
+    /// once it knows that they do not.
+    fn guess_rest(&mut self, end: CheckpointId) -> bool {
+        if self.tip.position != end.position {
+            return false;
+        }
+        let guess = self.guess.get_or_insert_with(|| self.tip.clone());
+        for _ in 0..end.round.since(guess.head).min(GUESSED_ROUNDS) {
+            Arc::make_mut(guess).apply(Arc::default(), Scheme::Bls);
+        }
+        if guess.own_id() == Some(end) {
+            self.tip = guess.clone();
+        }
+        guess.head < end.round || self.tip.head == end.round
     }
 }
 
@@ -122,11 +148,15 @@ impl Backfill {
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         let Some(job) = &mut self.job else { return };
         job.fetcher.on_message(net, from, message);
-        if let (Message::Chunk(chunk), Some(lead)) = (message, job.leads.get_mut(&from))
-            && matches!(chunk.object, Object::NextCheckpoint(_))
-        {
-            *lead = unpack(&chunk.bytes).ok().map(|it: CheckpointId| it.round);
-        }
+        let named = match message {
+            Message::Chunk(it) if matches!(it.object, Object::NextCheckpoint(_)) => {
+                unpack(&it.bytes).ok().map(|it: CheckpointId| it.round)
+            }
+            Message::Missing(Object::NextCheckpoint(_)) => None,
+            _ => return,
+        };
+        job.leads.entry(from).and_modify(|it| *it = named);
+        job.awaited_leads.0.remove(&from);
     }
 
     /// Moves on, unless the driver has yet to take the last stretch. The peer's roots have `named` some peers,
@@ -146,6 +176,7 @@ impl Backfill {
                 may_be_thinned: false,
                 retained: 0,
                 leads: BTreeMap::new(),
+                awaited_leads: (BTreeSet::new(), cx.net.now),
                 stage: Stage::Choosing,
                 fetcher: Fetcher::for_past(),
                 seed: cx.net.rng.u64(..),
@@ -229,6 +260,8 @@ impl Job {
             Stage::Choosing => {
                 let index = self.retained / 2;
                 self.fetcher.cancel(|_| true);
+                // Two denials say nothing of the rounds between them.
+                self.fetcher.forget_what_they_lack();
                 if index > 0 {
                     self.ask_for_leads(&mut cx.net);
                 }
@@ -273,6 +306,7 @@ impl Job {
             self.leads.insert(source.id, None);
             net.ask(source, Message::Fetch(next, 0, 1));
         }
+        self.awaited_leads = (self.leads.keys().copied().collect(), net.now + LEAD_WAIT);
     }
 
     fn take_in(&mut self, net: &mut Net) {
@@ -301,9 +335,10 @@ impl Job {
         cx: &mut Context,
         end: CheckpointId,
     ) -> Result<Vec<Record>, Option<Round>> {
-        let Stage::Replaying(Replay { tip, rounds, records }) = &mut self.stage else {
+        let Stage::Replaying(replay) = &mut self.stage else {
             unreachable!("the caller has looked")
         };
+        let Replay { tip, rounds, records, guess } = &mut *replay;
         let (enough_us, mut is_astray) = (cx.notary.spent_us + TICK_US, false);
         while tip.head < end.round
             && cx.notary.spent_us < enough_us
@@ -313,7 +348,7 @@ impl Job {
             match checked {
                 Ok(sealed) => {
                     records.push(Record::Block(cx.shared.apply(tip, sealed)));
-                    (self.holder, self.in_vain) = (Some(server), Duration::ZERO);
+                    (self.holder, self.in_vain, *guess) = (Some(server), Duration::ZERO, None);
                 }
                 Err(Unproved::OtherHistory) => is_astray = true,
                 Err(Unproved::False) => {
@@ -327,6 +362,7 @@ impl Job {
             let (records, tip) = (std::mem::take(records), tip.clone());
             self.stretches.pop_front();
             (self.retained, self.solo, self.fetcher.failures) = (0, None, 0);
+            self.fetcher.forget_what_they_lack();
             self.stage = match self.stretches.front() {
                 Some(next) if next[0] == end => Stage::Replaying(Replay::from(tip)),
                 _ => Stage::Choosing,
@@ -345,7 +381,7 @@ impl Job {
         let has_hope = rounds.has(next)
             || self.fetcher.brings(next)
             || self.fetcher.can_supply(Object::Sets(next, 1));
-        Err((!has_hope).then_some(next))
+        Err((!has_hope && !replay.guess_rest(end)).then_some(next))
     }
 
     /// No server is left for a round. If that is not because they lack it, it tries again, with other strangers.
@@ -359,16 +395,21 @@ impl Job {
             (self.fetcher, self.seed) = (self.fetcher.successor(), self.seed.wrapping_add(1));
             return self.paused_until = now + PAUSE;
         }
+        let (silent, until) = &self.awaited_leads;
+        let is_bisecting = matches!(self.stage, Stage::Probing(1.., _));
+        if is_bisecting && now < *until && expected.iter().any(|it| silent.contains(it)) {
+            return;
+        }
         let gone = match std::mem::replace(&mut self.stage, Stage::Choosing) {
             // Logs also drop the checkpoint at the start of a quiet stretch.
             Stage::Listing(it) => usize::from(it.id.round > Round(CHECKPOINT_ROUNDS)),
             Stage::Probing(index, _) => {
+                // A lead may begin a stretch with no event, and its source have the next one too.
                 let is_named = |it: &[CheckpointId; 2]| {
-                    self.leads.values().any(|&lead| lead == Some(it[0].round))
+                    self.leads.values().flatten().any(|&lead| lead <= it[0].round)
                 };
                 let named = self.stretches.range(..index).position(is_named);
                 if let Some(named) = named {
-                    self.fetcher.forget_what_they_lack();
                     self.retained = named;
                 }
                 named.unwrap_or(index + 1)

@@ -277,3 +277,36 @@ fn a_checkpoint_has_all_its_keys_until_ledger_version_3() {
         assert_eq!(last.without_keys_of(earlier).is_some(), is_new);
     }
 }
+
+/// The holder was away for the empty rounds that end a stretch, and has skipped those.
+#[test]
+fn a_stretch_is_fetched_from_a_holder_that_lacks_only_empty_rounds_at_its_end() {
+    for lacks_an_event in [false, true] {
+        let mut village = Village::of(4).listing(&[0]);
+        issue_ticket(&mut village, 0, NEWCOMER);
+        village.run(10.0);
+        village.fill(5);
+        let newest = |it: &mut Village| it.with(0, |it, now| it.status(now).checkpoint.unwrap());
+        let (first, through) = (newest(&mut village), village.houses[0].events.len());
+        while newest(&mut village) == first {
+            village.run(10.0);
+        }
+        let end = newest(&mut village);
+        village.fill(70);
+        village.hand_over(0..4, &snapshot(village.houses[0].events.len() as u64, "true", 10));
+        village.let_newcomer_leap();
+        for house in &mut village.houses[..4] {
+            let last = through - usize::from(lacks_an_event);
+            house.disk.retain(|it| match it {
+                Record::Block(it) if it.round() <= end.round => {
+                    !(it.is_empty() && it.round() + 100 > end.round)
+                        && it.through().0 <= last as u64
+                }
+                _ => true,
+            });
+        }
+        let gap = village.houses[NEWCOMER].gaps[0];
+        let events = village.backfill(gap, || false);
+        assert_eq!(events.starts_with(&village.houses[0].events[..through]), !lacks_an_event);
+    }
+}

@@ -118,7 +118,7 @@ pub(super) fn keep(
     whose: &str,
     bytes: &[u8],
 ) -> Result<(), String> {
-    std::fs::create_dir_all(folder).map_err(|it| format!("{}: {it}", folder.display()))?;
+    murmuration::create_private_dir(folder).map_err(|it| it.to_string())?;
     write_whole(&folder.join(format!("{position}.{whose}")), bytes, true)
         .map_err(|it| it.to_string())
 }

@@ -160,7 +160,8 @@ impl DataDir {
     /// reader at one position may be asked to load a snapshot.
     pub fn trim(&self, log: &mut Log, snapshot: Option<Position>) -> Result<(), LogError> {
         let covered = snapshot.max(self.snapshots.sealed).unwrap_or_default();
-        let for_game = self.path.join(HAS_GAME).exists().then_some(covered);
+        let may_have_game = self.path.join(HAS_GAME).try_exists().unwrap_or(true);
+        let for_game = may_have_game.then_some(covered);
         // A game that has loaded it needs less with each snapshot of its own.
         let for_download = self.snapshots.awaited.map(|it| it.max(snapshot.unwrap_or_default()));
         log.kept_after = for_game.into_iter().chain(for_download).min();

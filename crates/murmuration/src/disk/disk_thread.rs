@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::disk::data_dir::{DataDir, Snapshots};
 use crate::disk::doubts::Doubts;
-use crate::log::{Log, Past};
+use crate::log::{Log, Past, Search};
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{LogError, LogStats, Pending, StartError, Stopped, lock};
 
@@ -30,7 +30,7 @@ enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
     Past(Cursor, Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
-    FillPast(Range<Position>, Vec<Record>, oneshot::Sender<()>),
+    FillPast((Search, Range<Position>), Vec<Record>, oneshot::Sender<()>),
     Unfound(bool, oneshot::Sender<Vec<Range<Position>>>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
@@ -115,7 +115,11 @@ impl DiskHandle {
     }
 
     /// [Keeps](Past::fill) a stretch that the peer has skipped. It waits its turn among the readers.
-    pub fn fill_past(&self, wanted: Range<Position>, records: Vec<Record>) -> Pending<()> {
+    pub fn fill_past(
+        &self,
+        wanted: (Search, Range<Position>),
+        records: Vec<Record>,
+    ) -> Pending<()> {
         let (reply, done) = Pending::new(());
         let _ = self.jobs.send(Job::Read(Query::FillPast(wanted, records, reply)));
         done

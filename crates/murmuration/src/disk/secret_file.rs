@@ -136,14 +136,20 @@ mod tests {
     }
 }
 
-pub(crate) fn create_private_dir(path: &Path) -> Result<(), FileError> {
+/// Makes a folder and any that it is in, with mode 0700 and durable names.
+#[doc(hidden)]
+pub fn create_private_dir(path: &Path) -> Result<(), FileError> {
+    create_synced_dir(path).map_err(FileError::at(path))
+}
+
+pub(crate) fn create_synced_dir(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|dir| !matches!(dir.try_exists(), Ok(true))).count();
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(path).map_err(FileError::at(path))?;
+    builder.recursive(true).create(path)?;
     let mut parents = path.ancestors().skip(1).take(missing);
-    parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir))).map_err(FileError::at(path))
+    parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir)))
 }
 
 /// A path that names the same file after the program has changed its working directory.

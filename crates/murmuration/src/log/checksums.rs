@@ -15,7 +15,7 @@ use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint, checksu
 pub(crate) struct Edge {
     /// That of the segment which followed it. A log of another run has none like it.
     salt: u32,
-    position: Position,
+    pub(super) position: Position,
     checksum: u32,
 }
 

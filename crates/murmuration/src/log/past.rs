@@ -1,8 +1,10 @@
-//! The rounds that the first log has skipped, and that the peer has fetched since.
+//! The rounds that the first log [lacks](super::lacks), and that the peer has fetched since.
 //!
 //! A log only grows at its end. The first log's *holes* are searched in order, and the first *layer* takes what is found.
 //! Its head shows how far that search has got, and its gaps what nobody served then. No such gap is final, since a
 //! holder may come back. What turns up later goes in another layer that has not got as far, or in a new one.
+//!
+//! Later searches also look for what damage has taken from any of these logs. Only retention deletes a sound layer.
 
 mod layer;
 
@@ -22,6 +24,13 @@ const LEAST_SHARE: u64 = 4;
 /// As of [`Log::look`]: the outer error stops the peer, and the inner one fails one read.
 type Looked<T> = Result<Result<T, LogError>, LogError>;
 
+/// Which search has found something.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Search {
+    First,
+    Later,
+}
+
 pub(crate) struct Past {
     /// The first layer's. The others have numbered folders in it.
     files: Files,
@@ -29,11 +38,6 @@ pub(crate) struct Past {
 }
 
 impl Log {
-    /// The positions that the peer has skipped, each after a start and through an end.
-    fn holes(&self) -> impl DoubleEndedIterator<Item = Range<Position>> {
-        self.segments.iter().flat_map(|it| it.holes.iter().cloned())
-    }
-
     /// Whoever asks for more log than the default wants history.
     pub fn is_archive(&self) -> bool {
         self.retention_bytes > Options::RETENTION_BYTES
@@ -44,6 +48,13 @@ impl Log {
     fn is_awaited(&self, hole: &Range<Position>) -> bool {
         let first = self.segments.iter().find_map(Segment::start);
         self.is_archive() || hole.start > Position(0) || first != Some(hole.end)
+    }
+
+    /// How many bytes its layers may take. A replay would have pushed out what precedes the hole, so that does not count.
+    fn room(&self) -> u64 {
+        let later = self.segments.iter().rev().take_while(|it| it.holes.is_empty());
+        let (all, later) = (self.retention_bytes, later.map(|it| it.bytes).sum());
+        all.saturating_sub(later).max(all / LEAST_SHARE)
     }
 }
 
@@ -61,12 +72,33 @@ fn joined(ranges: impl Iterator<Item = Range<Position>>) -> Vec<Range<Position>>
     all
 }
 
+/// The parts of a range that are in none of some [joined] ones.
+fn without(
+    range: Range<Position>,
+    others: &[Range<Position>],
+) -> impl Iterator<Item = Range<Position>> {
+    let Range { start, end } = range;
+    let starts = [start].into_iter().chain(others.iter().map(|it| it.end));
+    let ends = others.iter().map(|it| it.start).chain([end]);
+    starts.zip(ends).map(move |it| it.0.max(start)..it.1.min(end)).filter(|it| !it.is_empty())
+}
+
+fn count(ranges: &[Range<Position>]) -> u64 {
+    ranges.iter().map(|it| it.end.since(it.start)).sum()
+}
+
 impl Past {
     /// Opens what `files` have of the holes in the `first` log.
     pub fn open(files: Files, first: &Log) -> Result<Self, LogError> {
-        let later = (1..).map(|it| files.folder(it)).take_while(Files::exists);
-        let layers = [files.again()].into_iter().chain(later).map(|it| Layer::open(it, first));
-        Ok(Self { layers: layers.collect::<Result<_, _>>()?, files })
+        let mut layers = vec![Layer::open(files.again(), first)?];
+        while files.folder(layers.len()).exists()? {
+            layers.push(Layer::open(files.folder(layers.len()), first)?);
+        }
+        Ok(Self { files, layers })
+    }
+
+    fn logs(&self) -> impl Iterator<Item = &Log> {
+        self.layers.iter().flat_map(|it| &it.log)
     }
 
     /// How far the first search has got.
@@ -74,9 +106,12 @@ impl Past {
         self.layers[0].head()
     }
 
-    /// What precedes this has had to make room for later events.
-    fn dropped(&self) -> Position {
-        self.layers.iter().map(Layer::dropped).max().unwrap_or_default()
+    /// What precedes this has had to make room for later events. While there is room, only damage can have taken them.
+    fn dropped(&self, first: &Log) -> Position {
+        let bytes: u64 = self.logs().map(Log::bytes).sum();
+        let is_full = bytes > 0 && bytes >= first.room() / 4 * 3;
+        let dropped = |it: &Log| if is_full { Some(it.start()) } else { it.dropped };
+        self.logs().filter_map(dropped).max().unwrap_or_default()
     }
 
     fn runs(&self) -> Vec<Range<Position>> {
@@ -92,32 +127,36 @@ impl Past {
         Some((hole.start.max(self.head()), hole.end))
     }
 
-    /// What the peer has searched for in vain, of all holes or of those `for_readers`.
+    /// What the peer lacks and no first search will bring: all of it, or what is `for_readers`.
     pub fn unfound(&self, first: &Log, for_readers: bool) -> Vec<Range<Position>> {
-        let runs = self.runs();
-        let starts = [Position(0)].into_iter().chain(runs.iter().map(|it| it.end));
-        let ends = runs.iter().map(|it| it.start).chain([self.head()]);
-        let (dropped, head) = (self.dropped(), self.head());
-        joined(starts.zip(ends).flat_map(|(start, end)| {
-            let holes = first.holes().filter(|it| !for_readers || first.is_awaited(it));
-            holes.map(move |it| it.start.max(start).max(dropped)..it.end.min(end).min(head))
-        }))
+        let holes = first.holes().filter(|it| !for_readers || first.is_awaited(it));
+        let mut lacks = Vec::from_iter(holes.map(|it| it.start..it.end.min(self.head())));
+        if !for_readers {
+            // A first search brings the whole of the stretch in which its hole begins, if that goes on with events.
+            let next = self.rest(first.holes()).map(|it| it.0);
+            lacks.extend(first.loose_ends().filter(|it| next.is_none_or(|next| it.end < next)));
+        }
+        let (dropped, runs) = (self.dropped(first), self.runs());
+        let lacks = lacks.into_iter().chain(first.losses());
+        joined(lacks.flat_map(|it| without(it.start.max(dropped)..it.end, &runs)))
     }
 
     /// The totals of all logs.
     pub fn stats(&self, first: &Log) -> LogStats {
         let (mut stats, runs) = (first.stats(), self.runs());
-        for hole in first.holes().rev() {
-            // Readers resume without a gap only after the last hole that is not filled.
-            let last = runs.iter().find(|it| it.start < hole.end && hole.end <= it.end);
-            let filled_after =
-                last.filter(|_| first.is_awaited(&hole)).map_or(hole.end, |it| it.start);
-            if filled_after > hole.start || hole.end == stats.retained_after {
+        let holes = first.holes().map(|it| (first.is_awaited(&it), it));
+        let mut gaps = Vec::from_iter(holes.chain(first.losses().map(|it| (true, it))));
+        gaps.sort_by_key(|it| it.1.end);
+        for (is_awaited, gap) in gaps.into_iter().rev() {
+            // Readers resume without a gap only after the last one that is not filled.
+            let last = runs.iter().find(|it| it.start < gap.end && gap.end <= it.end);
+            let filled_after = last.filter(|_| is_awaited).map_or(gap.end, |it| it.start);
+            if filled_after > gap.start || gap.end == stats.retained_after {
                 stats.retained_after = filled_after;
                 break;
             }
         }
-        for log in self.layers.iter().flat_map(|it| &it.log) {
+        for log in self.logs() {
             let own = log.stats();
             stats.retained_bytes += own.retained_bytes;
             if log.segments.iter().any(|it| it.start().is_some()) {
@@ -127,7 +166,8 @@ impl Past {
         LogStats {
             missing: self.rest(first.holes()),
             awaited: self.rest(first.holes().filter(|it| first.is_awaited(it))),
-            has_unfound: self.head() > Position(0) && !self.unfound(first, false).is_empty(),
+            unfound: count(&self.unfound(first, false)),
+            fetched: count(&runs),
             is_archive: first.is_archive(),
             ..stats
         }
@@ -137,10 +177,10 @@ impl Past {
     pub fn fill(
         &mut self,
         first: &Log,
-        wanted: Range<Position>,
+        (search, wanted): (Search, Range<Position>),
         records: Vec<Record>,
     ) -> Result<(), LogError> {
-        if wanted.end > self.head() {
+        if search == Search::First && wanted.end > self.head() {
             return self.layers[0].fill(first, wanted.end, records);
         } else if records.is_empty() {
             return Ok(());
@@ -153,22 +193,18 @@ impl Past {
         self.layers[index].fill(first, wanted.end, records)
     }
 
-    /// Keeps all logs within the retention. A layer goes altogether once the `first` log has dropped the holes that it fills.
+    /// Keeps all logs within the retention. A layer goes altogether once retention has dropped what follows it.
     pub fn trim(&mut self, first: &Log) -> Result<(), LogError> {
-        // A replay would have pushed out what precedes the hole, so that does not count.
-        let later = first.segments.iter().rev().take_while(|it| it.holes.is_empty());
-        let (all, later) = (first.retention_bytes, later.map(|it| it.bytes).sum());
-        let mut room = all.saturating_sub(later).max(all / LEAST_SHARE);
-        let dropped = self.layers[0].dropped();
+        let (mut room, mut dropped) = (first.room(), first.dropped);
         for (index, layer) in self.layers.iter_mut().enumerate() {
             let Some(log) = &mut layer.log else { continue };
-            let is_outdated = index > 0 && log.head() <= dropped;
-            if is_outdated || first.holes().all(|it| it.start >= log.head()) {
+            if Some(log.head()) <= dropped {
                 layer.remove_from(0)?;
             } else {
                 log.retention_bytes = room;
                 log.trim(Some(Position(u64::MAX)))?;
                 room = room.saturating_sub(log.bytes());
+                dropped = dropped.max(log.dropped.filter(|_| index == 0));
             }
         }
         Ok(())
@@ -190,38 +226,45 @@ impl Past {
     }
 
     /// Answers one of the core's reads, given what the `first` log has `found`.
-    pub fn read(&mut self, first: &Log, read: Read, found: Vec<Record>) -> Looked<Vec<Record>> {
+    pub fn read(&mut self, first: &Log, read: Read, mut found: Vec<Record>) -> Looked<Vec<Record>> {
         let round = |records: &[Record]| match records.first()? {
             Record::Checkpoint(it) => Some(it.round()),
             Record::Block(it) => Some(it.round()),
             _ => None,
         };
         let is_answer = |records: &[Record]| match read {
-            Read::Blocks { from, .. } => round(records) == Some(from),
-            Read::Checkpoint(_) => !records.is_empty(),
-            Read::NextCheckpoint(_) => {
-                round(records).is_some_and(|own| round(&found).is_none_or(|it| own < it))
+            Read::Blocks { from: asked, .. } | Read::Checkpoint(asked) => {
+                round(records) == Some(asked)
             }
+            Read::NextCheckpoint(_) => false,
         };
-        if is_answer(&found) {
-            return Ok(Ok(found));
+        let is_sooner = |own: &[Record], found: &[Record]| {
+            matches!(read, Read::NextCheckpoint(_))
+                && round(own).is_some_and(|own| round(found).is_none_or(|it| own < it))
+        };
+        for layer in &mut self.layers {
+            if is_answer(&found) {
+                break;
+            }
+            match layer.look(first, |log| log.read(read))? {
+                Ok(Some(own)) if is_answer(&own) || is_sooner(&own, &found) => found = own,
+                Ok(_) => {}
+                Err(error) => return Ok(Err(error)),
+            }
         }
-        let own = self.look(first, |log| Ok(Some(log.read(read)?).filter(|it| is_answer(it))))?;
-        Ok(own.map(|it| it.unwrap_or(found)))
+        Ok(Ok(found))
     }
 
     pub fn checksum_at(&mut self, first: &Log, position: Position) -> Looked<Option<u32>> {
-        if !first
-            .holes()
-            .any(|it| it.start < position && position <= it.end && first.is_awaited(&it))
-        {
+        let mut gaps = first.holes().filter(|it| first.is_awaited(it)).chain(first.losses());
+        if !gaps.any(|it| it.start < position && position <= it.end) {
             return Ok(Ok(None));
         }
         self.look(first, |log| log.checksum_at(position))
     }
 
     /// What a reader at `cursor` gets in place of the `first` log's lost gap `through` a position: events, or else one
-    /// gap. There is no answer until that has been searched for.
+    /// gap. There is no answer until the first search has got there.
     pub fn deliveries(
         &mut self,
         first: &Log,
@@ -229,9 +272,11 @@ impl Past {
         mut through: Position,
     ) -> Looked<Option<Deliveries>> {
         let after = cursor.position;
-        let hole = first.holes().find(|it| after < it.end && it.end <= through);
-        if let Some(hole) = hole.filter(|it| first.is_awaited(it)) {
-            let has_it = |layer: &&mut Layer| layer.runs().any(|it| it.contains(&after));
+        let is_met = |it: &Range<Position>| after < it.end && it.end <= through;
+        let hole = first.holes().find(is_met).filter(|it| first.is_awaited(it));
+        let meets_loss = first.losses().any(|it| is_met(&it));
+        if hole.is_some() || meets_loss {
+            let has_it = |layer: &&mut Layer| layer.runs().iter().any(|it| it.contains(&after));
             if let Some(layer) = self.layers.iter_mut().find(has_it) {
                 let mut passed = Cursor { late_reports: 0, ..cursor };
                 let mut batch = match layer.look(first, |log| log.deliveries(passed))? {
@@ -246,11 +291,16 @@ impl Past {
                 batch.truncate(within.count());
                 // Damage may have taken them just now.
                 return Ok(Ok(Some(batch).filter(|it| !it.is_empty())));
-            } else if self.head() <= after.max(hole.start) {
-                return Ok(Ok(None));
+            }
+            if let Some(hole) = hole {
+                let searched = self.head().max(hole.start);
+                if searched <= after || (searched == hole.start && !meets_loss) {
+                    return Ok(Ok(None));
+                }
+                through = through.min(searched);
             }
             let next = self.runs().into_iter().map(|it| it.start).find(|&it| it > after);
-            through = through.min(self.head()).min(next.unwrap_or(through));
+            through = through.min(next.unwrap_or(through));
         }
         let gap = Delivery::Gap(Gap::Lost { after, through });
         Ok(Ok(Some([(gap, Default::default(), None)].into())))

@@ -7,8 +7,8 @@ use murmuration_chain::block::chained;
 use murmuration_core::{Block, Record, Round};
 
 use super::frame::{Kind, Label, Writer};
-use super::retention;
 use super::segment::{Head, Segment, damage};
+use super::{bridge, retention};
 use crate::LogError;
 use crate::seam::Disk;
 
@@ -37,40 +37,69 @@ impl Scan {
     }
 
     /// Goes past damage that has a sound checkpoint after it, and only sound segments after that. What
-    /// precedes the damage stays only if no event lies between it and that checkpoint.
+    /// precedes the damage stays [if it is of the same run](bridge).
     pub fn lenient(disk: &mut dyn Disk) -> Result<Self, LogError> {
         let mut files = disk.segments()?;
         files.sort_unstable();
-        let (mut first, mut sound, mut last_damage) = (0, files.len(), None);
-        let mut scan = loop {
-            match Self::of(disk, &files[first..]) {
+        let mut damaged = Vec::new();
+        let (mut scan, error) = Self::of_last_run(disk, &files, &mut damaged)?;
+        let Some(error) = error else { return Ok(scan) };
+        if !scan.begin_at_checkpoint() {
+            return Err(error);
+        }
+        let (last_run, mut earlier) = (scan.segments[0].number, VecDeque::new());
+        while let Some(end) = damaged.pop() {
+            let after = damaged.last().copied();
+            let run = files.iter().copied().filter(|it| after < Some(it.0) && it.0 < end);
+            let (mut run, _) = Self::of_last_run(disk, &Vec::from_iter(run), &mut damaged)?;
+            if !damaged.is_empty() {
+                run.begin_at_checkpoint();
+            }
+            let later = if earlier.is_empty() { &mut scan.segments } else { &mut earlier };
+            let count =
+                bridge::lasting(disk, run.segments.make_contiguous(), later.make_contiguous())?;
+            run.segments.drain(..count).rev().for_each(|it| earlier.push_front(it));
+        }
+        let stays = |it: &(u64, u64)| {
+            it.0 >= last_run || earlier.binary_search_by_key(&it.0, |it| it.number).is_ok()
+        };
+        if !earlier.is_empty() {
+            match Self::of(disk, &Vec::from_iter(files.iter().copied().filter(stays))) {
+                Ok(whole) => scan = whole,
+                Err(LogError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let is_kept = |it: &u64| scan.segments.binary_search_by_key(it, |it| it.number).is_ok();
+        let numbers = files.iter().map(|it| it.0);
+        scan.cut_off = numbers.filter(|it| *it < last_run && !is_kept(it)).collect();
+        Ok(scan)
+    }
+
+    /// Of the files that follow the last damage among some, and that damage. It adds each that it meets to `damaged`.
+    fn of_last_run(
+        disk: &mut dyn Disk,
+        mut files: &[(u64, u64)],
+        damaged: &mut Vec<u64>,
+    ) -> Result<(Self, Option<LogError>), LogError> {
+        let mut last_damage = None;
+        loop {
+            match Self::of(disk, files) {
                 Err(error @ LogError::Damaged { segment, .. }) => {
-                    first = files.partition_point(|&(number, _)| number <= segment);
-                    sound = sound.min(files.partition_point(|&(number, _)| number < segment));
+                    files = &files[files.partition_point(|&(number, _)| number <= segment)..];
+                    damaged.push(segment);
                     last_damage = Some(error);
                 }
-                scan => break scan?,
+                scan => return Ok((scan?, last_damage)),
             }
-        };
-        let Some(error) = last_damage else { return Ok(scan) };
-        let Some(start) = scan.segments.iter().position(|it| it.start().is_some()) else {
-            return Err(error);
-        };
-        scan.segments.drain(..start);
-        let (before, later) = files.split_at(first + start);
-        let mut cut_off = before;
-        match Self::of(disk, &[&before[..sound], later].concat()) {
-            Ok(mut whole) => {
-                let (earlier, later) = whole.segments.make_contiguous().split_at(sound);
-                if retention::outlast_damage(earlier, later) {
-                    (scan, cut_off) = (whole, &before[sound..]);
-                }
-            }
-            Err(LogError::Damaged { .. }) => {}
-            Err(error) => return Err(error),
         }
-        scan.cut_off = cut_off.iter().map(|&(number, _)| number).collect();
-        Ok(scan)
+    }
+
+    /// Leaves out the segments before its first checkpoint. Returns whether any are left.
+    fn begin_at_checkpoint(&mut self) -> bool {
+        let start = self.segments.iter().position(|it| it.start().is_some());
+        self.segments.drain(..start.unwrap_or(self.segments.len()));
+        start.is_some()
     }
 
     fn of(disk: &mut dyn Disk, files: &[(u64, u64)]) -> Result<Self, LogError> {
@@ -95,23 +124,30 @@ impl Scan {
             scan.segments.extend(segment);
         }
         // Retention leaves holes, but only before a checkpoint, and none that would have held an event or begun a lineage.
+        // Damage leaves any.
         let segments = scan.segments.make_contiguous();
         let mut link = None;
         for (index, segment) in segments.iter().enumerate() {
             let later = &segments[index + 1..];
             let next = later.first().map(|it| it.number).or(scan.last);
-            if next > Some(segment.number + 1) && !retention::may_leave_hole(segment, later) {
-                return Err(damage(segment.number + 1, 0, "the segment is missing"));
-            }
-            let Some(next) = later.first() else { break };
+            let (earlier, is_apart) = (&segments[..=index], next > Some(segment.number + 1));
+            let is_missing = is_apart && !retention::may_leave_hole(segment, later);
+            let missing = || damage(segment.number + 1, 0, "the segment is missing");
+            let Some(next) = later.first() else {
+                return if is_missing { Err(missing()) } else { Ok(scan) };
+            };
             link = segment.spans.last().map_or(segment.link, |span| span.head.link).or(link);
-            let earlier = &segments[..=index];
+            if is_missing {
+                bridge::is_proved(disk, earlier, later)?.then_some(()).ok_or_else(missing)?;
+                link = None;
+                continue;
+            }
             let goes_on =
                 if next.link.is_none() { follows(disk, earlier, next) } else { Some(true) };
             if goes_on.is_none() && earlier.iter().flat_map(|it| &it.spans).any(|it| it.delivers) {
                 scan.unlinked = Some(next.number);
             }
-            if (next.number == segment.number + 1 && !next.header.may_follow(segment.header))
+            if (!is_apart && !next.header.may_follow(segment.header))
                 || link.zip(next.link).is_some_and(|(own, named)| own != named)
                 || goes_on == Some(false)
             {

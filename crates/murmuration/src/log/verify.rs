@@ -20,7 +20,7 @@ pub struct LogSummary {
     pub records: u64,
     /// Delivered events.
     pub events: u64,
-    /// Reported gaps.
+    /// Reported gaps, and those that damage has left.
     pub gaps: u64,
     /// The position before its first event.
     pub after: Position,
@@ -90,7 +90,14 @@ pub(crate) fn verify(
         return Err(LogError::Shortened { segment: synced.segment, offset: 0 });
     }
     let mut audit = Audit::default();
+    let mut next_number = None;
     for (segment, span) in super::spans_from(&scan.segments, |_| false) {
+        // The scan has checked what lies on both sides of the segments that were set aside.
+        let is_apart =
+            next_number.replace(segment.number + 1).is_some_and(|it| it < segment.number);
+        if is_apart && audit.position.is_some_and(|it| Some(it) < segment.start()) {
+            (audit.position, audit.summary.gaps) = (segment.start(), audit.summary.gaps + 1);
+        }
         for record in segment.read(disk, span.bytes.clone(), &mut |_, _| true)? {
             audit
                 .pass(&record)

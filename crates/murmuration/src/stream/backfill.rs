@@ -9,13 +9,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use murmuration_core::Record;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
+use crate::log::Search;
 use crate::node::State;
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{Delivery, Gap, LogStats, Position, Stopped, lock};
 
-/// If no reader waits, the game first has the line to itself for this long.
+/// Unless a reader waits or the peer is an archive, the game first has the line to itself for this long.
 const GRACE: Duration = Duration::from_secs(5);
 /// How often it looks whether the peer has fetched a stretch, and else whether it should.
 const LOOK: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
@@ -61,7 +62,12 @@ impl State {
     }
 
     /// Keeps the next stretch that a search has found, if any. Returns the position that it has got to.
-    async fn keep_found(&self, wanted: Range<Position>, records: Vec<Record>) -> Position {
+    async fn keep_found(
+        &self,
+        search: Search,
+        wanted: Range<Position>,
+        records: Vec<Record>,
+    ) -> Position {
         let (start, end) = match (records.first(), records.last()) {
             (Some(Record::Checkpoint(first)), Some(Record::Block(last))) => {
                 (first.position(), last.through())
@@ -75,7 +81,7 @@ impl State {
             in_vain.retain(|(it, _)| it.start < passed_over.start || it.end > passed_over.end);
             in_vain.push((passed_over, Instant::now()));
         }
-        self.disk.fill_past(wanted, records).await;
+        self.disk.fill_past((search, wanted), records).await;
         self.feed.send_modify(|_| {});
         end
     }
@@ -85,7 +91,9 @@ impl State {
         while !wanted.is_empty() {
             let stretch = lock(&self.peer).seek_past_again(Some(wanted.clone()));
             match stretch {
-                Some(records) => wanted.start = self.keep_found(wanted.clone(), records).await,
+                Some(records) => {
+                    wanted.start = self.keep_found(Search::Later, wanted.clone(), records).await
+                }
                 None => sleep(LOOK.0).await,
             }
         }
@@ -108,7 +116,9 @@ pub(crate) async fn keep(state: Arc<State>) {
         let (wanted, stretch) = {
             let mut peer = lock(&state.peer);
             let is_asked = state.demand.is_made.load(Ordering::Relaxed);
-            let is_due = is_asked || since.is_some_and(|it| it.elapsed() >= GRACE);
+            let is_urgent = is_asked || is_archive;
+            let is_due = is_urgent || since.is_some_and(|it| it.elapsed() >= GRACE);
+            peer.hurry_past(is_urgent);
             let is_keeper = is_archive || peer.keeps_history();
             let wanted = missing.filter(|_| is_due && is_keeper).or(awaited.filter(|_| is_asked));
             peer.want_past(wanted.map(|(after, through)| after..through));
@@ -116,7 +126,7 @@ pub(crate) async fn keep(state: Arc<State>) {
         };
         match (wanted, stretch) {
             (Some((after, through)), Some(records)) => {
-                state.keep_found(after..through, records).await;
+                state.keep_found(Search::First, after..through, records).await;
             }
             (Some(_), None) => sleep(LOOK.0).await,
             (None, _) if missing.is_some() => {
@@ -131,15 +141,19 @@ pub(crate) async fn keep(state: Arc<State>) {
     }
 }
 
-/// Searches again for what the first search has not found.
+/// Searches for what the first search has not found, and for what damage has taken.
 pub(crate) async fn keep_searching(state: Arc<State>) {
-    let (mut pause, mut due) = (PAUSE.0, Instant::now() + PAUSE.0);
+    let (mut pause, mut due, mut known) = (PAUSE.0, Instant::now(), 0);
     loop {
-        tokio::select! { () = sleep_until(due) => {}, () = state.demand.news_again.notified() => {} }
-        let LogStats { has_unfound, is_archive, .. } = state.disk.stats();
-        let (is_due, asked) =
-            (Instant::now() >= due, std::mem::take(&mut *lock(&state.demand.again)));
-        let wants_all = is_due && has_unfound && (is_archive || lock(&state.peer).keeps_history());
+        tokio::select! { () = sleep(LOOK.1) => {}, () = state.demand.news_again.notified() => {} }
+        let LogStats { unfound, is_archive, .. } = state.disk.stats();
+        // The holders drop their oldest rounds, so a new lack does not wait for the end of a long pause.
+        if std::mem::replace(&mut known, unfound) < unfound {
+            (pause, due) = (PAUSE.0, Instant::now());
+        }
+        let asked = std::mem::take(&mut *lock(&state.demand.again));
+        let is_due = unfound > 0 && Instant::now() >= due;
+        let wants_all = is_due && (is_archive || lock(&state.peer).keeps_history());
         if wants_all || !asked.is_empty() {
             for range in state.disk.unfound(!wants_all).await {
                 if wants_all || asked.iter().any(|it| range.contains(it)) {
@@ -148,8 +162,7 @@ pub(crate) async fn keep_searching(state: Arc<State>) {
             }
         }
         if is_due {
-            pause = if has_unfound { PAUSE.1.min(2 * pause) } else { PAUSE.0 };
-            due = Instant::now() + pause;
+            (due, pause) = (Instant::now() + pause, PAUSE.1.min(2 * pause));
         }
     }
 }

@@ -8,7 +8,7 @@ use murmuration::*;
 
 use crate::support::*;
 
-fn add_stretch(ann: &Node) {
+pub fn add_stretch(ann: &Node) {
     let goal = ann.status().position + 5000;
     while ann.status().position < goal {
         let calls = Vec::from_iter((0..500u32).map(|it| ann.publish(it.to_string())));
@@ -18,7 +18,7 @@ fn add_stretch(ann: &Node) {
 }
 
 /// A host with some 20,000 events in several stretches, and a snapshot sealed after those. Gives its first ticket too.
-fn aged_world(game: &Game) -> (Node, Ticket) {
+pub fn aged_world(game: &Game) -> (Node, Ticket) {
     let path = game.dir.path().join("ann");
     let ann = game.run(
         Options::host(path, |world, me| {
@@ -40,7 +40,7 @@ fn aged_world(game: &Game) -> (Node, Ticket) {
 }
 
 /// Reads through a position, and gives each item with its place.
-fn read(node: &Node, after: Bookmark, through: Position) -> Vec<(Delivery, Bookmark)> {
+pub fn read(node: &Node, after: Bookmark, through: Position) -> Vec<(Delivery, Bookmark)> {
     let (mut stream, mut items) = (node.subscribe(after), Vec::new());
     while stream.position() < through {
         items.push((next_item(&mut stream).unwrap(), stream.bookmark()));
@@ -117,7 +117,7 @@ fn history_outlasts_the_only_peer_that_had_it_although_no_reader_has_asked() {
 }
 
 /// The events that a new reader gets after a place and through a position, between its gaps.
-fn events(node: &Node, after: Bookmark, through: Position) -> Vec<Event> {
+pub fn events(node: &Node, after: Bookmark, through: Position) -> Vec<Event> {
     let (mut stream, mut events) = (node.subscribe(after), Vec::new());
     stream.allow_gaps();
     while stream.position() < through {
@@ -178,7 +178,7 @@ fn a_lost_gap_is_never_final_and_a_reader_gets_what_its_holders_bring_back_in_an
 }
 
 /// A host, and the folder of a stopped peer that has fetched all that it had skipped.
-fn backfilled(game: &Game) -> (Node, Options) {
+pub fn backfilled(game: &Game) -> (Node, Options) {
     let (ann, ticket) = aged_world(game);
     let options = Options::join(&ticket, game.dir.path().join("bob")).unwrap();
     let bob = game.run(options.clone());

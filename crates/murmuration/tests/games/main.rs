@@ -4,6 +4,7 @@ mod catching_up;
 mod clients;
 mod folders;
 mod founding;
+mod history;
 mod keys;
 mod leaps;
 mod modules;

@@ -1,11 +1,12 @@
-//! One log of fetched history. It holds no vote and no key, so an unsound end is dropped and fetched again. The rest
+//! One log of fetched history. It holds no vote and no key, so an unsound end is set aside and fetched again. The rest
 //! may be the world's last copy.
 
+use std::io;
 use std::ops::Range;
 
 use murmuration_core::{Gap, Position, Record};
 
-use super::Looked;
+use super::{Looked, joined, without};
 use crate::LogError;
 use crate::disk::secret_file::if_present;
 use crate::log::segment::Segment;
@@ -33,7 +34,9 @@ impl Layer {
                 Ok((log, _)) => {
                     // A repair or a restored backup may have taken the first log back.
                     let is_beyond = |it: &&Segment| {
-                        it.spans.last().is_some_and(|it| it.head.position > first.head())
+                        it.spans.last().is_some_and(|it| {
+                            it.head.position > first.head() || it.head.round > first.last_round()
+                        })
                     };
                     let Some(from) = log.segments.iter().find(is_beyond).map(|it| it.number) else {
                         self.log = Some(log);
@@ -44,12 +47,7 @@ impl Layer {
                 }
                 Err(LogError::OtherPeer { .. }) => self.remove_from(0)?,
                 Err(LogError::Damaged { segment, problem, .. }) => {
-                    tracing::warn!(
-                        segment,
-                        problem,
-                        "`log/past` is damaged, so its end is fetched again"
-                    );
-                    self.remove_from(segment.min(last))?;
+                    self.set_aside_from(segment.min(last), problem)?
                 }
                 Err(error) => return Err(error),
             }
@@ -65,29 +63,33 @@ impl Layer {
     }
 
     /// Newest first, so that a crash leaves no hole.
-    pub fn remove_from(&mut self, first: u64) -> Result<(), LogError> {
+    fn cut(
+        &mut self,
+        first: u64,
+        take_out: fn(&mut Files, u64) -> io::Result<()>,
+    ) -> Result<(), LogError> {
         self.log = None;
         let mut doomed = self.numbers()?.into_iter().rev().take_while(|&it| it >= first);
-        Ok(doomed.try_for_each(|it| self.files.remove(it))?)
+        Ok(doomed.try_for_each(|it| take_out(&mut self.files, it))?)
+    }
+
+    pub fn remove_from(&mut self, first: u64) -> Result<(), LogError> {
+        self.cut(first, Files::remove)
+    }
+
+    fn set_aside_from(&mut self, segment: u64, problem: &str) -> Result<(), LogError> {
+        tracing::warn!(segment, problem, "the end of `log/past` is damaged, and is fetched again");
+        self.cut(segment, Files::set_aside)
     }
 
     pub fn head(&self) -> Position {
         self.log.as_ref().map(Log::head).unwrap_or_default()
     }
 
-    /// The position through which it has dropped what it had.
-    pub fn dropped(&self) -> Position {
-        let Some(log) = &self.log else { return Position(0) };
-        let first_hole = log.holes().next().map(|it| it.start);
-        first_hole.unwrap_or(log.head()).min(log.stats().retained_after)
-    }
-
     /// The positions whose events it has, in order.
-    pub fn runs(&self) -> impl Iterator<Item = Range<Position>> {
-        let holes = || self.log.iter().flat_map(Log::holes);
-        let starts = [self.dropped()].into_iter().chain(holes().map(|it| it.end));
-        let ends = holes().map(|it| it.start).chain([self.head()]);
-        starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty())
+    pub fn runs(&self) -> Vec<Range<Position>> {
+        let Some(log) = &self.log else { return Vec::new() };
+        without(log.start()..log.head(), &joined(log.holes().chain(log.breaches()))).collect()
     }
 
     /// Appends a stretch, after a gap if that begins past the head. With no records, the gap goes `through` a position.
@@ -130,8 +132,8 @@ impl Layer {
     ) -> Looked<Option<T>> {
         match self.log.as_mut().map(|log| log.look(read)) {
             None => Ok(Ok(None)),
-            Some(Err(LogError::Damaged { segment, .. })) => {
-                self.remove_from(segment)?;
+            Some(Err(LogError::Damaged { segment, problem, .. })) => {
+                self.set_aside_from(segment, problem)?;
                 self.reopen(first).map(|()| Ok(None))
             }
             Some(looked) => Ok(looked?.map(Some)),
