@@ -6,6 +6,10 @@ import { toBytes, toText } from "./storage.js";
 import type { Bytes, Span, Wasm } from "./wasm.js";
 
 const PAGE_EVENTS = ["pagehide", "pageshow"];
+/** New moves keep a fold waiting for at most about this long. A reload repeats the outcomes that no fold has stored. */
+const FOLD_PATIENCE_MS = 500;
+/** The ID of a record that only lets earlier moves be sent. */
+const RELEASE = 0;
 
 /** Records that will be written together. */
 class Batch {
@@ -23,6 +27,7 @@ export class Outbox {
   #batch?: Batch;
   #writes = 0;
   #needsFold = false;
+  #foldDueAt = 0;
   #isClosing = false;
   /** Without locks, two tabs of a player can play at once. Each then makes the other's moves too, in case that closes. */
   #otherTabs?: BroadcastChannel;
@@ -59,7 +64,7 @@ export class Outbox {
       this.#batch.texts.push(toText(bytes(span)));
       if (id !== null) this.#batch.ids.push(id);
     }
-    this.#needsFold ||= ok.has_changed;
+    if (ok.has_changed) this.#wantFold();
     queueMicrotask(() => this.#goOn());
   }
 
@@ -77,10 +82,11 @@ export class Outbox {
     this.#otherTabs = undefined;
   }
 
-  /** One write is under way at a time, so a slow disk gets larger batches. Moves go first. */
+  /** One write is under way at a time, so a slow disk gets larger batches. Moves go first, unless a fold is overdue. */
   #goOn(): void {
     if (this.#isClosing) return this.#hurry();
-    if (this.#writes === 0) this.#add();
+    const isOverdue = this.#needsFold && performance.now() >= this.#foldDueAt;
+    if (this.#writes === 0 && !isOverdue) this.#add();
     if (this.#writes > 0 || !this.#needsFold) return;
     this.#needsFold = false;
     let [whole, hasAdopted] = ["", false];
@@ -91,6 +97,7 @@ export class Outbox {
     });
     // A fold that fails loses no move. The next visit may report an outcome again.
     this.#write(folding, (error) => {
+      this.#foldDueAt = performance.now() + FOLD_PATIENCE_MS;
       if (!error) this.#known = new Set([whole]);
       if (hasAdopted) this.#otherTabs?.postMessage(null);
     });
@@ -107,8 +114,13 @@ export class Outbox {
     this.records.keepSpare?.();
   }
 
-  #fold(): void {
+  #wantFold(): void {
+    if (!this.#needsFold) this.#foldDueAt = performance.now() + FOLD_PATIENCE_MS;
     this.#needsFold = true;
+  }
+
+  #fold(): void {
+    this.#wantFold();
     this.#goOn();
   }
 
@@ -121,7 +133,8 @@ export class Outbox {
       this.wasm({ stored: [batch.ids, !failure] });
       if (!failure) batch.texts.forEach((it) => this.#known.add(it));
       if (!failure) this.#otherTabs?.postMessage(null);
-      this.news.push(failure ? { type: "unsaved", value: failure.message } : { type: "stored" });
+      const isBare = batch.texts.length === 1 && batch.ids[0] === RELEASE;
+      if (failure || !isBare) this.news.push(failure ? { type: "unsaved", value: failure.message } : { type: "stored" });
       batch.end(failure);
     });
   }

@@ -1,7 +1,7 @@
 /** What the game layer's files, which Node.js shares, need of a browser. */
 
 export { type Call, type Client as Peer, firstTopic, internals } from "./client.js";
-export { Refused, Stopped } from "./errors.js";
+export { Refused, Stopped, Unknown } from "./errors.js";
 
 export const soon = (work: () => void): void => void setTimeout(work);
 export const warn = (text: string): void => console.warn(text);

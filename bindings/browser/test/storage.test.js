@@ -178,6 +178,21 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     }
   });
 
+  it("a page that always has a move to store still stores its outcomes", async () => {
+    const [{ printed }, page] = [await chatHost(), await chromium.tab()];
+    await play(page, printed.link);
+    await page.evaluate(() => {
+      // Each write brings the next move, as on a disk that is slower than a frame.
+      const { commit } = IDBTransaction.prototype;
+      IDBTransaction.prototype.commit = function () {
+        game.moves.say("more");
+        commit.call(this);
+      };
+      return game.moves.say("first");
+    });
+    await until(async () => (await inDatabase(page, (store) => store.getAll(IDBKeyRange.lowerBound([])))).every((it) => !atob(it).includes("first")));
+  });
+
   it("a reload keeps the moves that were made just before it", async () => {
     const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);

@@ -37,7 +37,11 @@ static class Sessions
         {
             using (var game = new Session(peer)) AnyValueIsReadBackAndItsEntryIsReported(game);
             NewsResumesAfterACursor(peer);
+            OutcomesComeAgainOnlyAfterAnException(peer);
         }
+        View kept = new GameScript().Play(Ann, "keep", new object[] { "key", new[] { "ore" } }).CheckDeterminism(Bank).State["kept"]["key"];
+        Checked lone = new GameScript().Play(Ann, "keep", new[] { "key", "ore" }).CheckDeterminism(Bank);
+        Check(kept.ToString() == "[\"ore\"]" && ((List<object>)lone.News[0].Value).Count == 2, "only an array of objects is a list of arguments");
         Console.WriteLine("Sessions work in C#.");
     }
 
@@ -134,6 +138,32 @@ static class Sessions
         told.RemoveRange(10, 20);
         using (var game = new Session(peer, after: told.Last().Cursor)) Until(() => hasAll(game));
         Check(told.Select(it => (int)(long)it.Value).SequenceEqual(Enumerable.Range(0, 30)), "no news is lost or repeated");
+    }
+
+    static void OutcomesComeAgainOnlyAfterAnException(Peer peer)
+    {
+        var heard = new List<object>();
+        Func<Session, bool> hears = game =>
+        {
+            heard.AddRange(game.Update().Where(it => it.Type == "settled").Select(it => ((List<object>)it.Value)[1]));
+            return game.IsReady && game.Unsettled == 0;
+        };
+        using (var game = new Session(peer)) Until(() => hears(game));
+        heard.Clear();
+        Fails(() =>
+        {
+            using (var game = new Session(peer))
+            {
+                for (int coins = 0; coins < 10; coins++) game.Play("pay", coins);
+                News first = null;
+                Until(() => (first = game.Update().FirstOrDefault(it => it.Type == "settled")) != null);
+                heard.Add(((List<object>)first.Value)[1]);
+                throw new InvalidOperationException("a fault in the screen");
+            }
+        }, "a fault in the screen");
+        for (int session = 0; session < 2; session++)
+            using (var game = new Session(peer)) Until(() => hears(game));
+        Check(heard.SequenceEqual(Enumerable.Range(0, 10).Select(it => (object)(long)it)), "each outcome is heard once");
     }
 
     static int[] Paid(View state, string account) => state["purses"][account]["paid"].As<int[]>() ?? new int[0];

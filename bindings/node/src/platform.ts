@@ -3,7 +3,7 @@
 export { EventEmitter } from "node:events";
 
 export { type Call, internals, type Peer } from "./peer.js";
-export { Refused, Stopped } from "./types.js";
+export { Refused, Stopped, Unknown } from "./types.js";
 
 /** A member takes every topic. */
 export const firstTopic = (_peer: unknown): string | undefined => undefined;

@@ -34,7 +34,7 @@ export class Game {
   }
 }
 
-export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game, "moves" | "topics">;
+export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game, "moves" | "tables" | "topics">;
 
 /** The result of a showdown or a draw. A draw has no `values`. */
 export interface Reveal {

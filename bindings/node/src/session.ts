@@ -1,6 +1,6 @@
 /** A game on a peer. */
 
-import { type Call, EventEmitter, firstTopic, internals, type Peer, Refused, soon, Stopped, warn } from "./platform.js";
+import { type Call, EventEmitter, firstTopic, internals, type Peer, Refused, soon, Stopped, Unknown, warn } from "./platform.js";
 import { type Context, type Game, type GameClass, plain } from "./rules.js";
 import { type Entry, View } from "./view.js";
 
@@ -89,10 +89,10 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     if (topic !== undefined && game?.topics.includes(topic) === false) {
       throw new Refused("bad_request", `${JSON.stringify(topic)} is not among this game's \`topics\``);
     }
-    const blank = game ? new game() : {};
+    const [blank, tables] = [game ? new game() : {}, game?.tables ?? []];
     this.#call = internals(peer).call;
-    this.#final = new View((verb, request) => this.#read({ [verb]: request }), blank);
-    this.#predicted = new View((verb, request) => this.#read({ [verb]: { ...request, predicted: true } }), blank, () => this.#predict());
+    this.#final = new View((verb, request) => this.#read({ [verb]: request }), blank, tables);
+    this.#predicted = new View((verb, request) => this.#read({ [verb]: { ...request, predicted: true } }), blank, tables, () => this.#predict());
     const named = Object.fromEntries(Object.keys(game?.moves ?? {}).map((name) => [name, this.play.bind(this, name)]));
     // A patch may add moves. What `await` and JSON look for is none.
     const isName = (name: string | symbol): name is string => typeof name === "string" && name !== "then" && name !== "toJSON";
@@ -182,7 +182,7 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     return new Promise((resolve, reject) => this.#waits.set({ resolve, reject }, condition));
   }
 
-  /** Ends the session, and leaves its peer running. Unsettled moves stay in the outbox, and their promises reject. */
+  /** Ends the session, and leaves its peer running. Unsettled moves stay in the outbox, and their promises reject with `Unknown`. */
   close(): void {
     this.#end(new Stopped("this session is closed", "shut_down"));
   }
@@ -281,6 +281,9 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
     if (this.#isReporting) this.#ask("call", "keep_outcomes");
     this.#ask("close", null);
     [this.#ended, this.isReady, this.#isPredictionStale] = [why, false, true];
-    for (const waiter of [...this.#open.values(), ...this.#waits.keys()]) waiter.reject(why);
+    // `why` is a refusal, which would say that the move has no effect.
+    const unknown = new Unknown("unknown", `the session ended before this had its outcome, and a move in the outbox will still have its turn: ${why.message}`);
+    for (const move of this.#open.values()) move.reject(Object.assign(unknown, { cause: why }));
+    for (const waiter of this.#waits.keys()) waiter.reject(why);
   }
 }

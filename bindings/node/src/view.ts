@@ -99,6 +99,12 @@ class Table implements Source {
     return (this.#keys = keys);
   }
 
+  /** It has just these rows until it forgets them. */
+  preset(rows: [string, unknown][]): void {
+    this.#keys = rows.map(([row]) => row);
+    for (const [row, value] of rows) this.#rows.set(row, value);
+  }
+
   forget(row?: string): void {
     this.#keys = undefined;
     if (row === undefined) this.#rows.clear();
@@ -116,10 +122,11 @@ export class View implements Source {
   #kinds?: Map<string, "table" | "plain">;
 
   /** It shows the fields of `blank` until it is first told to forget. `refresh` may tell it so before each read. */
-  constructor(read: Read, blank: object, refresh: () => void = () => {}) {
+  constructor(read: Read, blank: object, tables: readonly string[], refresh: () => void = () => {}) {
     [this.#read, this.#refresh, this.state] = [read, refresh, lazy(this, Object.getPrototypeOf(blank))];
     for (const [field, value] of Object.entries(JSON.parse(JSON.stringify({ ...blank })))) this.#values.set(field, frozen(value));
-    this.#kinds = new Map([...this.#values.keys()].map((field) => [field, "plain"]));
+    this.#kinds = new Map([...this.#values.keys()].map((field) => [field, tables.includes(field) ? "table" : "plain"]));
+    for (const field of tables) this.#table(field).preset(Object.entries(this.#values.get(field) ?? {}));
   }
 
   get(field: string): unknown {

@@ -76,6 +76,34 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.deepEqual(heard, upTo(21).map((coins) => ["pay", coins]));
   });
 
+  test("a move that is open when its session ends is unknown, and has its turn", async (t) => {
+    await using peer = await host(folder(t)("ann"));
+    const first = new Session(peer, Bank);
+    const move = first.moves.pay(1);
+    first.close();
+    await assert.rejects(move, { name: "Unknown", code: "unknown" });
+    const second = new Session(peer, Bank);
+    await second.moves.pay(2);
+    assert.deepEqual(second.state.paid[second.account], [1, 2]);
+    second.close();
+  });
+
+  test("a table that is taken before the state has loaded stays up to date", async (t) => {
+    class Plots extends Game {
+      static moves = { claim: ["integer"] };
+      static tables = ["land"];
+      land: Record<number, string> = { 1: "first" };
+      claim(_: Context, plot: number) {
+        this.land[plot] = "mine";
+      }
+    }
+    await using game = new Session(await host(folder(t)("ann"), moduleOf(Plots)), Plots);
+    const tables = [game.state.land, game.predicted.land];
+    for (const land of tables) assert.deepEqual({ ...land }, { 1: "first" });
+    await game.moves.claim(7);
+    for (const land of tables) assert.deepEqual({ ...land }, { 1: "first", 7: "mine" });
+  });
+
   test("moves are predicted, and a patch reaches a game that was not updated", async (t) => {
     const at = folder(t);
     await using ann = new Session(await host(at("ann")), Bank2);

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
@@ -18,7 +19,7 @@ from ._news import News, NewsQueue, Outcome, parse_news
 from ._options import Path
 from ._peer import Peer, _Calls, _error, _plain
 from ._signals import signals_held
-from ._types import Refused, StillPending, Stopped
+from ._types import Refused, StillPending, Stopped, Unknown
 from ._views import Fields, Reader
 
 if TYPE_CHECKING:
@@ -50,6 +51,17 @@ def _read(calls: _Calls, session: int, request: Any) -> Any:
     return ask(calls, "call", request)
 
 
+@contextmanager
+def _still_open() -> Iterator[None]:
+    """What ends a session is a refusal, which would say that its open moves have no effect."""
+    try:
+        yield
+    except Refused as why:
+        words = "the session ended before this had its outcome"
+        fate = "a move in the outbox will still have its turn"
+        raise Unknown("unknown", f"{words}, and {fate}: {why}") from why
+
+
 class Move:
     """One of the player's moves. Wait for its `result()`, await it, or look at its `outcome`."""
 
@@ -59,15 +71,20 @@ class Move:
         self.outcome: Outcome | None = None
 
     def result(self, timeout: float | None = None) -> Outcome:
-        """Updates the session until the outcome has come, or raises `StillPending`."""
-        self._session.wait_until(lambda: self.outcome is not None, timeout)
+        """Updates the session until the outcome has come, or raises `StillPending`.
+
+        It raises `Unknown` if the session ends first, since the move stays in the outbox.
+        """
+        with _still_open():
+            self._session.wait_until(lambda: self.outcome is not None, timeout)
         assert self.outcome is not None
         with self._session.lock:
             self._session._news.note_taken(self.id)
         return self.outcome
 
     def __await__(self) -> Generator[Any, None, Outcome]:
-        yield from self._session.until(lambda: self.outcome is not None).__await__()
+        with _still_open():
+            yield from self._session.until(lambda: self.outcome is not None).__await__()
         return self.result()
 
 
@@ -213,6 +230,8 @@ class Session:
         """Ends the session, and leaves its peer running. Unsettled moves stay in the outbox."""
         with self.lock:
             if not self._is_closed:
+                if sys.exc_info()[1]:
+                    self._news.doubt_taken()  # the game may not have dealt with those
                 self._acknowledge()
                 self._is_closed = True
                 self._ask("close")
@@ -220,21 +239,16 @@ class Session:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error: object = None, *_: object) -> None:
-        self._close_after(error)
+    def __exit__(self, *_: object) -> None:
+        self.close()
         self.peer.__exit__()
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, error: object = None, *_: object) -> None:
-        self._close_after(error)
-        await self.peer.__aexit__()
-
-    def _close_after(self, error: object) -> None:
-        if error:
-            self._news.doubt_taken()  # the game may not have dealt with those
+    async def __aexit__(self, *_: object) -> None:
         self.close()
+        await self.peer.__aexit__()
 
     def _acknowledge(self) -> None:
         """The game has come back, so the outbox may forget the outcomes that it has had."""

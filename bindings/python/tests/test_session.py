@@ -22,6 +22,7 @@ from murmuration_peer import (
     Script,
     Session,
     Stopped,
+    Unknown,
     build_game,
     check_determinism,
     create_world,
@@ -177,6 +178,47 @@ def test_a_closed_session_never_shows_the_next_ones_state(tmp_path: Path, bank: 
             with pytest.raises(Stopped):
                 read()
         second.close()
+
+
+def test_a_move_that_is_open_when_its_session_ends_is_unknown(tmp_path: Path, bank: Path) -> None:
+    with host(tmp_path, bank) as peer:
+        first = Session(peer)
+        move = first.moves.pay(1)
+        first.close()
+        with pytest.raises(Unknown):
+            move.result()
+
+        async def wait() -> None:
+            await move
+
+        with pytest.raises(Unknown):
+            asyncio.run(wait())
+        second = Session(peer)
+        assert second.moves.pay(2).result(120)
+        assert second.read("purses", second.account, "paid") == [1, 2]
+        second.close()
+
+
+def test_outcomes_come_again_only_after_an_exception(tmp_path: Path, bank: Path) -> None:
+    def outcomes(game: Session) -> list[Any]:
+        game.wait_until(lambda: game.is_ready and game.unsettled == 0, 120)
+        return [it.value for it in game.update() if it.type == "settled"]
+
+    def fail(game: Session) -> None:
+        try:
+            game.moves.pay(1)
+            assert outcomes(game) == [["pay", 1]]
+            raise ZeroDivisionError
+        finally:
+            game.close()
+
+    with host(tmp_path, bank) as peer:
+        with pytest.raises(ZeroDivisionError):
+            fail(Session(peer))
+        for expected in ([["pay", 1]], []):
+            game = Session(peer)
+            assert outcomes(game) == expected
+            game.close()
 
 
 def test_a_forked_process_can_only_read_its_parents_state(tmp_path: Path, bank: Path) -> None:

@@ -13,7 +13,7 @@ use crate::error::MAX_WAITING;
 use crate::outbox::Outbox;
 use crate::record::Record;
 use crate::turns::WINDOW;
-use crate::{GameError, MoveId, lock, millis};
+use crate::{GameError, MoveId, Outcome, lock, millis};
 
 /// Stands for the number of an event that is not a move.
 pub(crate) const UNNUMBERED: u64 = u64::MAX;
@@ -43,6 +43,8 @@ pub(crate) struct Sender {
     pause: Duration,
     /// When to send a deferred move again.
     resume_at: Option<Duration>,
+    /// When a commitment was last put off, until it is sent again, and the pause that follows.
+    put_off: (Option<Duration>, Duration),
 }
 
 impl Player {
@@ -134,6 +136,7 @@ impl Default for Sender {
             window: WINDOW,
             pause: PAUSES[0],
             resume_at,
+            put_off: (None, Duration::ZERO),
         }
     }
 }
@@ -147,11 +150,16 @@ impl Sender {
         let mut due = BTreeSet::from_iter(
             closed.filter_map(|it| it.tally(record, player.id).opening(player.id, &player.secret)),
         );
+        let mut open = Vec::new();
         for (id, (event, by_ms)) in outbox.commitments.iter().filter(|_| account.is_none()) {
             let is_awaited =
                 || record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account));
-            due.extend((millis(time) < *by_ms && is_awaited()).then(|| event.clone()));
+            if millis(time) < *by_ms && is_awaited() {
+                due.insert(event.clone());
+                open.push((event, Duration::from_millis(*by_ms)));
+            }
         }
+        let is_resting = self.resend_commitments(&open, (record, player.id), time);
         let sent = std::mem::replace(&mut self.showdown_events, due);
         let mut events = Vec::from_iter(
             self.showdown_events.difference(&sent).map(|it| (UNNUMBERED, it.clone())),
@@ -159,13 +167,46 @@ impl Sender {
         let has_sent_account = std::mem::replace(&mut self.has_sent_account, account.is_some());
         if let Some(body) = account {
             events.extend((!has_sent_account).then(|| (UNNUMBERED, wrap(Turn::ANY, &body))));
-        } else if self.resume_at.is_none_or(|it| it <= time) {
+        } else if !is_resting && self.resume_at.is_none_or(|it| it <= time) {
             let from = if self.resume_at.take().is_some() { 0 } else { self.moves_before };
             let envelopes = outbox.envelopes_from(from, self.window);
             self.moves_before = envelopes.last().map_or(from, |it| it.0.saturating_add(1));
             events.extend(envelopes);
         }
         events
+    }
+
+    /// Has the `open` commitments sent again once a pause is over, which ends well before the first of their times.
+    /// Returns whether they wait for the player's rest to end. A move could begin the next one, so those wait too.
+    fn resend_commitments(
+        &mut self,
+        open: &[(&Bytes, Duration)],
+        (record, player): (&Record, PeerId),
+        time: Duration,
+    ) -> bool {
+        let (Some(since), pause) = self.put_off else { return false };
+        let Some(by) = open.iter().map(|it| it.1).min() else {
+            self.put_off = (None, Duration::ZERO);
+            return false;
+        };
+        let pause = pause.min(by.saturating_sub(since) / 2).max(PAUSES[0]);
+        let is_resting = record.player(player).is_some_and(|it| millis(time) < it.rests_until_ms);
+        if !is_resting && time >= since + pause {
+            open.iter().for_each(|it| _ = self.showdown_events.remove(it.0));
+            self.put_off = (None, 2 * pause);
+        }
+        is_resting
+    }
+
+    /// Takes the news of one of the player's own moves. A commitment whose deposit was put off is told of as one.
+    pub fn on_own_move(&mut self, json: &[u8], outcome: &Outcome, time: Duration) {
+        if json.starts_with(br#"["committed","#) {
+            let (since, pause) = self.put_off;
+            self.put_off = match outcome.is_put_off() {
+                true => (Some(time), pause),
+                false => (since, Duration::ZERO),
+            };
+        }
     }
 
     /// The moves from this number on may not have been accepted, nor may any other event.

@@ -102,7 +102,8 @@ impl Screen {
             Default::default();
         let (desk, cursor) =
             (Arc::new(Desk { player, tray: Mutex::default() }), opening.after.unwrap_or_default());
-        let handed_out = Some(Vec::new());
+        // The outcomes in a daemon's folder are those of a program that has played there, and may come back.
+        let handed_out = (!opening.is_daemon).then(Vec::new);
         let mut screen = Self {
             desk,
             view,
@@ -254,7 +255,9 @@ impl Screen {
                 self.waiting.0.pop_front_if(|it| it.0 == id);
             }
             News::Ready => self.is_ready = true,
-            News::Waiting(..) => self.is_ready = false,
+            News::Waiting(..) => {
+                (self.is_ready, lock(&self.desk.player.outbox).is_sending) = (false, false)
+            }
             _ => {}
         }
         notice

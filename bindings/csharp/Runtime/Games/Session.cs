@@ -27,7 +27,16 @@ namespace Murmuration.Games
 
         internal News(object read) { fields = (Dictionary<string, object>)read; }
 
-        internal object this[string name] => fields.ContainsKey(name) ? fields[name] : null;
+        internal bool IsRead;
+
+        internal object this[string name]
+        {
+            get
+            {
+                IsRead = true;
+                return fields.ContainsKey(name) ? fields[name] : null;
+            }
+        }
 
         /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, changed, failed, logged, patched, unsaved, loaded, waiting and ready.</summary>
         public string Type => (string)this["type"];
@@ -54,6 +63,9 @@ namespace Murmuration.Games
     {
         readonly Dictionary<long, TaskCompletionSource<Outcome>> open = new Dictionary<long, TaskCompletionSource<Outcome>>();
         bool isDisposed;
+        /// <summary>The last update's news, and whether the game has read any before.</summary>
+        News[] latest = new News[0];
+        bool readsNews;
 
         /// <summary>The game on a peer. It goes on from its last snapshot, and sends what is left in its outbox.</summary>
         /// <param name="peer">A peer of a world that has a module of rules.</param>
@@ -65,6 +77,7 @@ namespace Murmuration.Games
             var answer = (List<object>)Ask(peer.handle, "open", new { topic, after });
             Account = (string)answer[0];
             Unsettled = (long)answer[1];
+            peer.Disposing = KeepUnreadOutcomes;
         }
 
         /// <summary>Its peer.</summary>
@@ -132,19 +145,38 @@ namespace Murmuration.Games
                 open[(long)news["id"]].SetResult(news.Outcome);
                 open.Remove((long)news["id"]);
             }
+            foreach (News news in all) news.IsRead = false;
+            readsNews = readsNews || latest.Any(it => it.IsRead);
+            latest = all.ToArray();
             return all;
         }
 
         /// <summary>Ends the session, and leaves its peer running. Unsettled moves stay in the outbox, and their tasks are cancelled.</summary>
+        /// <remarks>The next session reports the outcomes that the game has not got to in the last <see cref="Update"/>, as when it has thrown.</remarks>
         public void Dispose()
         {
+            KeepUnreadOutcomes();
             if (!isDisposed && !Peer.handle.IsClosed) Ask(Peer.handle, "close", null);
             isDisposed = true;
             foreach (var move in open.Values) move.TrySetCanceled();
         }
 
-        /// <summary>A call with one null argument has no array of them.</summary>
-        internal static object[] Move(string name, object[] arguments) => new object[] { name }.Concat(arguments ?? new object[1]).ToArray();
+        /// <summary>C# passes a lone null, or a lone array of strings or other references, in place of the array of arguments.</summary>
+        internal static object[] Move(string name, object[] arguments) =>
+            new object[] { name }.Concat(arguments?.GetType() == typeof(object[]) ? arguments : new object[] { arguments }).ToArray();
+
+        /// <summary>Closing would count them all as heard. That is right only for a game that reads no news, and goes by its tasks.</summary>
+        void KeepUnreadOutcomes()
+        {
+            News[] read = Array.FindAll(latest, it => it.IsRead);
+            if (isDisposed || Peer.handle.IsClosed || !(readsNews || read.Length > 0)) return;
+            try
+            {
+                Call("keep_outcomes");
+                Call(new { heard = read.Where(it => it.Type == "settled").Select(it => it["id"]) });
+            }
+            catch (MurmurationException) { } // the session is gone already
+        }
 
         internal object Call(object request)
         {

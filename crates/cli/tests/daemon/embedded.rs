@@ -11,7 +11,7 @@ use murmuration::seam::{Seams, Timer};
 use murmuration::{Coded, ErrorCode, Node, Options, OwnerKey, Phase, WorldFile};
 use murmuration_api::{Access, Serving, serve};
 use murmuration_core::Time;
-use murmuration_game::{Cursor, JsonSession, Opening};
+use murmuration_game::{Cursor, JsonSession, News, Opening};
 use serde_json::{Value, json};
 
 use crate::harness::{Peer, Process, World, eventually};
@@ -193,6 +193,24 @@ fn it_moves_in_the_topic_that_it_shows() {
     let api = client(&node, &serving).playing();
     assert_eq!(api.play(json!(["count"]))["ok"], true);
     assert_eq!(api.state("path=turns").ok()["value"], 1);
+}
+
+#[test]
+fn a_daemon_in_a_programs_folder_leaves_its_outcomes_to_it() {
+    let world = World::with_market("--friends");
+    let node = start(&world, "game", None);
+    let mut game = JsonSession::open(node.clone(), Opening::default()).unwrap();
+    game.play(r#"["count"]"#.into()).unwrap();
+    drop(game);
+    node.stop().wait();
+    let daemon = world.start("game", "--found").playing();
+    eventually("it has its turn", || (daemon.state("path=turns").ok()["value"] == 1).then_some(()));
+    daemon.play(json!(["claim", 1]));
+    drop(daemon);
+
+    let mut game = JsonSession::open(start(&world, "game", None), Opening::default()).unwrap();
+    let news = std::iter::from_fn(|| game.next_timeout(Duration::from_secs(120)).unwrap());
+    assert!(news.take_while(|it| *it != News::Ready).any(|it| matches!(it, News::Settled { .. })));
 }
 
 /// A timer that can keep the driver in its turn, and so in the core's lock, as a lack of processor time does.

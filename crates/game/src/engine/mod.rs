@@ -224,15 +224,15 @@ impl Engine {
         for note in notes.drain(..).filter(|_| !is_silent) {
             match note {
                 Note::News(news, cursor) => {
-                    if let News::Move {
-                        position,
-                        event,
-                        outcome: outcome @ Outcome::Illegal(_),
-                        ..
-                    } = &news
+                    if let News::Move { position, event, json, outcome, .. } = &news
                         && event.broadcaster == self.desk.player.id
                     {
-                        self.failure = Some((*position, outcome.clone()));
+                        self.sender
+                            .iter_mut()
+                            .for_each(|it| it.on_own_move(json, outcome, self.time));
+                        if *outcome != Outcome::Taken {
+                            self.failure = Some((*position, outcome.clone()));
+                        }
                     }
                     self.feed.tell(news, cursor)?
                 }

@@ -11,9 +11,11 @@ use std::task::Waker;
 
 use murmuration::forks::Locked;
 use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
+use murmuration_chain::types::codec::prefix;
 
 use super::syncer::Syncer;
 use super::{Outbox, Past, Shelf};
+use crate::envelope::pack;
 use crate::{GameError, MoveId};
 
 /// The file is written anew once it is this much more than twice what it was then.
@@ -44,6 +46,29 @@ fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
     folder.join(format!("outbox-{}{}", &player.to_string()[..16], topic.unwrap_or_default()))
 }
 
+/// The files that may be of the same topic, since the first has two names.
+fn namesakes(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Vec<fs::Metadata> {
+    let unnamed = path_of(folder, player, None);
+    let start = format!("{}-", unnamed.file_name().unwrap_or_default().display());
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().filter(|it| match topic {
+        Some(_) => it.path() == unnamed,
+        None => it.file_name().to_str().is_some_and(|it| it.starts_with(&start)),
+    });
+    files.filter_map(|it| it.metadata().ok()).collect()
+}
+
+/// A hash of when the folder's lock was made. Nothing ever writes to that, so it differs only in a copy.
+fn home_of(lock: &fs::Metadata) -> u64 {
+    #[cfg(unix)]
+    let mark = {
+        use std::os::unix::fs::MetadataExt;
+        (lock.ino(), lock.ctime(), lock.ctime_nsec())
+    };
+    #[cfg(not(unix))]
+    let mark = lock.created().ok();
+    u64::from_le_bytes(prefix(blake3::hash(&pack(&mark)).as_bytes()))
+}
+
 impl Outbox {
     /// `waker` is woken when more moves may be sent.
     pub fn open(
@@ -53,8 +78,14 @@ impl Outbox {
         waker: Waker,
     ) -> Result<Self, GameError> {
         let path = path_of(folder, player, topic);
-        let lock = File::create(path_of(folder, player, None).with_extension("lock"))
+        let lock = path_of(folder, player, None).with_extension("lock");
+        let lock = File::options()
+            .append(true)
+            .read(true)
+            .create(true)
+            .open(lock)
             .map_err(failed(&path))?;
+        let home = home_of(&lock.metadata().map_err(failed(&path))?);
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => GameError::InUse,
             TryLockError::Error(error) => failed(&path)(error),
@@ -77,10 +108,29 @@ impl Outbox {
             tracing::warn!(copy = %copy.display(), "the outbox has a torn or damaged entry");
             write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
         }
+        if std::mem::replace(&mut outbox.home, home) != home {
+            // The original may have sent them since this copy was made.
+            outbox.release_early();
+        }
+        outbox.leave_room(&path, namesakes(folder, player, topic));
         let syncer = Syncer::start(waker).map_err(failed(&path))?;
         outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, syncer, _lock: lock }));
         outbox.rewrite()?;
         Ok(outbox)
+    }
+
+    /// Moves are in the order of their IDs, and only the game can tell which of those files to absorb. So it keeps IDs
+    /// free for that: before this session's moves, and before its early ones too if those are the later.
+    fn leave_room(&mut self, path: &Path, others: Vec<fs::Metadata>) {
+        let changed = fs::metadata(path).and_then(|it| it.modified()).ok();
+        let is_later = others.iter().all(|it| it.modified().ok() < changed);
+        let early = self.moves.iter().rev().take_while(|it| is_later && it.past == Past::Early);
+        let after = early.last().map_or(self.next_id, |it| it.id.0 - 1);
+        // A move takes at least a byte.
+        let room = others.iter().map(fs::Metadata::len).max().unwrap_or_default();
+        self.moves.iter_mut().filter(|it| it.id.0 > after).for_each(|it| it.id.0 += room);
+        self.next_id += room;
+        self.inherited = (self.next_id, after);
     }
 
     /// Takes over the outbox of `topic`, which is another name of its own.
@@ -105,7 +155,15 @@ impl Outbox {
             .into_values()
             .rev()
             .for_each(|it| other.moves.push_front(it.0));
-        self.merge(other);
+        if other.home != self.home {
+            other.release_early();
+        }
+        let (after, last, count) = (self.inherited.1, self.next_id, self.moves.len());
+        let index = self.moves.partition_point(|it| it.id.0 <= after);
+        self.next_id = after;
+        self.take_in(other);
+        self.next_id = self.next_id.max(last);
+        self.moves.make_contiguous()[index..].rotate_left(count - index);
         self.rewrite()?;
         fs::remove_file(&path).map_err(failed(&path))
     }
@@ -116,8 +174,8 @@ impl Outbox {
         if self.world.starts_with(world) {
             return Ok(());
         } else if !world.starts_with(&self.world) {
-            let own = self.moves.iter().position(|it| it.past == Past::Unsent);
-            let own = self.moves.split_off(own.unwrap_or(self.moves.len()));
+            let own = self.moves.partition_point(|it| it.id.0 <= self.inherited.0);
+            let own = self.moves.split_off(own);
             let bytes = self.encode();
             let copy = folder.join(format!("outbox-{:.16}.aside", blake3::hash(&bytes).to_hex()));
             tracing::warn!(copy = %copy.display(), "the outbox is of another world");

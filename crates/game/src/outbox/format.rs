@@ -9,12 +9,13 @@ use crate::envelope::{Body, pack};
 use crate::error::MAX_WAITING;
 use crate::turns::LAP;
 
-const PREFIXES: [&[u8]; 2] = [b"murmuration outbox 2\n", b"murmuration outbox 1\n"];
+const PREFIXES: [&[u8]; 3] =
+    [b"murmuration outbox 3\n", b"murmuration outbox 2\n", b"murmuration outbox 1\n"];
 /// A move that the first format has with no number gets one between this and twice this past the file's last. That
 /// format's numbers rose by as much in a second, so any number that it later gave the move is higher.
 const NAMELESS_DISTANCE: u64 = 1 << 19;
 
-/// The first format has only the first two kinds, and the second only the others.
+/// The first format has only the first two kinds, and the later ones only the others. The third has those from `Early` on.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry {
     /// A move and its number, which is zero if it has none.
@@ -33,6 +34,11 @@ pub(super) enum Entry {
     Commitment([u8; 32], Commitment),
     /// Moves with consecutive numbers, from this one on.
     Run([u8; 8], Vec<Body>),
+    /// The same for moves that have never been sent.
+    Early([u8; 8], Vec<Body>),
+    /// The early moves so far may now have been sent. The number only tells one page's record from another's.
+    Release(u64),
+    Home(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,13 +78,16 @@ impl Entry {
 
     pub fn made(it: &Waiting) -> Self {
         let (number, is_nameless) = (it.number.to_le_bytes(), it.past == Past::Nameless);
-        Self::Made { number, is_nameless, body: it.body.clone() }
+        match it.past {
+            Past::Early => Self::Early(number, vec![it.body.clone()]),
+            _ => Self::Made { number, is_nameless, body: it.body.clone() },
+        }
     }
 }
 
 /// Any other first line that is not known is damage. The entries do not depend on it.
 fn is_of_a_later_format(bytes: &[u8]) -> bool {
-    matches!(bytes.strip_prefix(b"murmuration outbox "), Some([b'3'..=b'9', b'\n', ..]))
+    matches!(bytes.strip_prefix(b"murmuration outbox "), Some([b'4'..=b'9', b'\n', ..]))
 }
 
 impl Outbox {
@@ -99,6 +108,10 @@ impl Outbox {
                 Some(entry) => outbox.apply(entry),
                 None => (rest, is_whole) = (&rest[1..], false),
             }
+        }
+        if !is_whole {
+            // The entry that cannot be read may be a release.
+            outbox.release_early();
         }
         outbox.name_the_nameless();
         outbox.has_changed = false;
@@ -129,10 +142,10 @@ impl Outbox {
                 let past = if is_nameless { Past::Nameless } else { Past::Sent };
                 self.hold(u64::from_le_bytes(number), past, body)
             }
-            Entry::Run(first, bodies) => {
-                let numbers = u64::from_le_bytes(first)..=u64::MAX;
-                numbers.zip(bodies).for_each(|(number, body)| self.hold(number, Past::Sent, body));
-            }
+            Entry::Run(first, bodies) => self.hold_run(first, Past::Sent, bodies),
+            Entry::Early(first, bodies) => self.hold_run(first, Past::Early, bodies),
+            Entry::Release(_) => self.release_early(),
+            Entry::Home(home) => self.home = home,
             Entry::Settled(number, outcome) => {
                 self.highest = self.highest.max(number);
                 let index = self.moves.iter().position(|it| it.number % LAP == number % LAP);
@@ -156,9 +169,19 @@ impl Outbox {
                 self.gone.push_front(number % LAP);
             }
             Entry::Highest(number) => self.highest = self.highest.max(u64::from_le_bytes(number)),
-            Entry::World(name) => self.world = name,
+            Entry::World(name) => (self.world, self.has_other_writer) = (name, true),
             Entry::Commitment(id, it) => drop(self.commitments.insert(id, it)),
         }
+    }
+
+    fn hold_run(&mut self, first: [u8; 8], past: Past, bodies: Vec<Body>) {
+        let numbers = u64::from_le_bytes(first)..=u64::MAX;
+        numbers.zip(bodies).for_each(|(number, body)| self.hold(number, past, body));
+    }
+
+    pub(super) fn release_early(&mut self) {
+        self.moves.iter_mut().filter(|it| it.past == Past::Early).for_each(Waiting::mark_sent);
+        self.has_other_writer = true;
     }
 
     /// A file has one entry for each move, so that damage costs little. A page is short of room instead.
@@ -167,13 +190,14 @@ impl Outbox {
             self.shelf.is_none()
                 && a.number.checked_add(1) == Some(b.number)
                 && ![a.past, b.past].contains(&Past::Nameless)
+                && (a.past == Past::Early) == (b.past == Past::Early)
         };
         let entry = |run: &[&Waiting]| match run {
             [only] => Entry::made(only),
-            _ => Entry::Run(
-                run[0].number.to_le_bytes(),
-                run.iter().map(|it| it.body.clone()).collect(),
-            ),
+            _ => {
+                let kind = if run[0].past == Past::Early { Entry::Early } else { Entry::Run };
+                kind(run[0].number.to_le_bytes(), run.iter().map(|it| it.body.clone()).collect())
+            }
         };
         let stored = self.moves.iter().filter(|it| !self.unstored.contains(&it.id));
         Vec::from_iter(stored).chunk_by(is_joined).map(entry).collect()
@@ -186,7 +210,8 @@ impl Outbox {
         });
         let commitments =
             self.commitments.iter().map(|(id, it)| Entry::Commitment(*id, it.clone()));
-        let entries = start.into_iter().chain(commitments).chain(unheard);
+        let home = (self.home != 0).then_some(Entry::Home(self.home));
+        let entries = start.into_iter().chain(home).chain(commitments).chain(unheard);
         let mut bytes = PREFIXES[0].to_vec();
         entries.chain(self.waiting_entries()).for_each(|it| it.write(&mut bytes));
         bytes

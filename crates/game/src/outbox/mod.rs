@@ -2,6 +2,9 @@
 //!
 //! A move is written with its [identity](crate::turns), and all else follows from that and from what the world
 //! remembers. So an old copy of an outbox, or one that two sessions use, doubles no move and gives no false outcome.
+//!
+//! An *early* move is one that is made while the game is not ready. Its number may be among those that the world has
+//! long forgotten, so the outbox stores that it has never been sent, and stores a *release* before it first is.
 
 #[cfg(feature = "member")]
 mod file;
@@ -28,6 +31,9 @@ use crate::{GameError, MoveId, News, Outcome};
 
 const NO_NUMBERS: &str = "this key has used up its moves' numbers; play with a new key";
 
+/// What stands for a move's ID beside a page's record of a release. No move has it.
+const RELEASE: MoveId = MoveId(0);
+
 pub(crate) struct Waiting {
     pub id: MoveId,
     pub body: Body,
@@ -40,10 +46,24 @@ pub(crate) struct Waiting {
 enum Past {
     /// None, since this session made it and has held it back.
     Unsent,
+    /// None, and the storage says so too.
+    Early,
     /// Those of its identity.
     Sent,
     /// Any, since an outbox of the first format had it with no number.
     Nameless,
+}
+
+/// How far a release has got. No move is sent while there is one.
+#[derive(Clone, Copy, PartialEq)]
+enum Release {
+    /// It is on the disk once the shelf is synced through this ID.
+    Syncing(u64),
+    /// A page is storing its record.
+    Storing,
+    /// That has failed. It is due again after the page's next write.
+    Failed,
+    Due,
 }
 
 /// A commitment's event, and the world time by which it must be delivered, in milliseconds.
@@ -87,6 +107,19 @@ pub(crate) struct Outbox {
     pub unstored: BTreeSet<MoveId>,
     /// No move after this one is sent from a shelf, since a power cut could still take it away.
     synced: u64,
+    release: Option<Release>,
+    /// Whether the game is ready, as far as this outbox has been told.
+    pub is_sending: bool,
+    /// Its bytes had a release or a whole outbox, so their writer may have sent any early move that they lack.
+    has_other_writer: bool,
+    /// What tells its folder from a copy of that, or zero.
+    home: u64,
+    /// The moves up to this ID are of earlier sessions. Those of another file of this topic go just after the second.
+    #[cfg(feature = "member")]
+    inherited: (u64, u64),
+    /// In a page, the first number that was settled in the fold which is being stored, and the first since. The world
+    /// must keep the outcomes from there on, since a reload would still ask for them.
+    unfolded: [Option<u64>; 2],
     /// Entries that the shelf lacks.
     unwritten: Vec<u8>,
     has_changed: bool,
@@ -105,9 +138,13 @@ impl Outbox {
             .ok_or_else(|| GameError::bad_request(NO_NUMBERS))?;
         // A write that fails may still reach the disk, so its identity is spent.
         self.next_identity = number % LAP + 1;
-        let entry = Entry::Made { number: number.to_le_bytes(), is_nameless: false, body };
-        self.write(entry)?;
-        self.moves.back_mut().expect("it was just made").past = Past::Unsent;
+        let number = number.to_le_bytes();
+        if self.is_sending {
+            self.write(Entry::Made { number, is_nameless: false, body })?;
+            self.moves.back_mut().expect("it was just made").past = Past::Unsent;
+        } else {
+            self.write(Entry::Early(number, vec![body]))?;
+        }
         self.shelf.iter_mut().for_each(|it| it.sync(MoveId(self.next_id), false));
         Ok(MoveId(self.next_id))
     }
@@ -154,10 +191,24 @@ impl Outbox {
 
     /// Adopts what another session has left in the same storage. That one may have sent this one's moves too.
     pub fn merge(&mut self, other: Self) {
+        let early = other.moves.iter().filter(|it| it.past == Past::Early);
+        let early = BTreeSet::from_iter(early.map(|it| it.number % LAP));
+        for it in &mut self.moves {
+            let is_held = !other.has_other_writer
+                || early.contains(&(it.number % LAP))
+                || self.unstored.contains(&it.id);
+            if it.past != Past::Early || !is_held {
+                it.mark_sent();
+            }
+        }
+        self.take_in(other);
+    }
+
+    /// Adds what it lacks of another outbox.
+    fn take_in(&mut self, other: Self) {
         let unheard = self.unheard.values().map(|it| &it.0);
         let mut known = BTreeSet::from_iter(self.gone.iter().copied());
         known.extend(self.moves.iter().chain(unheard).map(|it| it.number % LAP));
-        self.moves.iter_mut().for_each(Waiting::mark_sent);
         for it in other.moves.into_iter().filter(|it| !known.contains(&(it.number % LAP))) {
             self.hold(it.number, it.past, it.body);
         }
@@ -173,18 +224,24 @@ impl Outbox {
     /// Only consecutive numbers go together. Another outbox's turn between two numbers would let the second
     /// overtake the first.
     pub fn envelopes_from(&mut self, from: u64, window: usize) -> Vec<(u64, Bytes)> {
-        let Some(unsettled) = self.moves.front().map(|it| it.number) else { return Vec::new() };
+        if !std::mem::replace(&mut self.is_sending, true) && self.unreported().next().is_some() {
+            self.judged_at = None;
+        }
+        let Some(first) = self.moves.front().map(|it| it.number) else { return Vec::new() };
+        let unsettled = self.unfolded.into_iter().flatten().fold(first, u64::min);
         self.note_synced()
             .unwrap_or_else(|error| tracing::debug!(%error, "moves wait for the disk"));
         let mut envelopes = Vec::new();
-        for index in from.saturating_sub(unsettled)..window as u64 {
-            let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
-            let next = self.moves.get_mut(index as usize).filter(is_next);
-            let Some(it) =
-                next.filter(|it| it.id.0 <= self.synced && !self.unstored.contains(&it.id))
-            else {
+        for index in from.saturating_sub(first)..window as u64 {
+            let next = self.moves.get(index as usize).filter(|it| {
+                it.number.checked_sub(index) == Some(first)
+                    && it.id.0 <= self.synced
+                    && !self.unstored.contains(&it.id)
+            });
+            if !next.map(|it| it.past).is_some_and(|past| self.is_released(past)) {
                 break;
-            };
+            }
+            let it = &mut self.moves[index as usize];
             it.mark_sent();
             let (number, follows) = (it.number, if index == 0 { 0 } else { it.number - 1 });
             envelopes.push((number, wrap(Turn { number, follows, unsettled }, &it.body)));
@@ -196,6 +253,26 @@ impl Outbox {
         envelopes
     }
 
+    /// Whether nothing in the storage says that a move with this past is early. Otherwise it sees to that.
+    fn is_released(&mut self, past: Past) -> bool {
+        if self.release.map_or(past == Past::Early, |it| it == Release::Due) {
+            if let Err(error) = self.write(Entry::Release(self.next_identity)) {
+                tracing::debug!(%error, "moves wait for the disk");
+                return false;
+            }
+            let through = self.shelf.is_some().then(|| self.spare_id());
+            self.shelf.iter_mut().zip(through).for_each(|(shelf, id)| shelf.sync(id, false));
+            let in_page = self.records.as_ref().map(|_| Release::Storing);
+            self.release = through.map(|it| Release::Syncing(it.0)).or(in_page);
+        }
+        self.release.take_if(|it| matches!(*it, Release::Syncing(id) if id <= self.synced));
+        self.release.is_none()
+    }
+
+    fn unreported(&self) -> impl Iterator<Item = &(Waiting, Outcome)> {
+        self.unheard.range(MoveId(self.reported + 1)..).map(|it| it.1)
+    }
+
     /// Reports the moves that have had their turn, and gives a later lap to those that were overtaken.
     pub fn settle(&mut self, turns: &Turns, position: Position, news: &mut Vec<News>) {
         let (last, before) = (turns.last(), self.judged_at.replace(turns.last()));
@@ -204,21 +281,25 @@ impl Outbox {
         }
         self.highest = self.highest.max(last);
         while let Some((number, outcome)) = self.moves.front().and_then(|it| it.outcome(turns)) {
+            if self.records.is_some() {
+                self.unfolded[1].get_or_insert(number);
+            }
             self.note(Entry::Settled(number, outcome));
         }
         // A turn with the very next number overtakes nothing.
         if before != last.checked_sub(1) && self.lap(turns) {
             self.rewrite().unwrap_or_else(warn_of_stale_file);
         }
-        for (&id, (it, outcome)) in self.unheard.range(MoveId(self.reported + 1)..) {
-            news.push(News::Settled {
-                id,
-                json: it.body.json(),
-                outcome: outcome.clone(),
-                position,
-            });
-            self.reported = id.0;
+        // An earlier session's outcome waits for the game to reach its turn, which a recovery may have discarded.
+        let mut reported = self.reported;
+        for (it, outcome) in
+            self.unreported().take_while(|it| it.0.number <= last || self.is_sending)
+        {
+            let (id, json, outcome) = (it.id, it.body.json(), outcome.clone());
+            news.push(News::Settled { id, json, outcome, position });
+            reported = id.0;
         }
+        self.reported = reported;
     }
 
     /// Returns whether any move was overtaken.
@@ -290,7 +371,7 @@ fn warn_of_stale_file(error: GameError) {
 
 impl Waiting {
     fn mark_sent(&mut self) {
-        if self.past == Past::Unsent {
+        if matches!(self.past, Past::Unsent | Past::Early) {
             self.past = Past::Sent;
         }
     }

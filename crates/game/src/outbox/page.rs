@@ -4,7 +4,7 @@
 //! nor sent until its record is stored. The page now and then folds all records into one, which is the whole outbox.
 
 use super::format::Entry;
-use super::{Outbox, Record};
+use super::{Outbox, RELEASE, Record, Release};
 use crate::turns::LAP;
 use crate::{GameError, MoveId};
 
@@ -17,12 +17,13 @@ impl Outbox {
     /// Makes the change, and leaves its record for the page to store.
     pub(super) fn write_in_page(&mut self, entry: Entry) {
         let (record, had_changed) = (entry.alone(), self.has_changed);
-        let is_move = matches!(entry, Entry::Made { .. });
+        let is_move = matches!(entry, Entry::Made { .. } | Entry::Early(..));
+        let release = matches!(entry, Entry::Release(_)).then_some(RELEASE);
         self.apply(entry);
         self.has_changed = had_changed;
         let id = is_move.then_some(MoveId(self.next_id));
         self.unstored.extend(id);
-        self.records.get_or_insert_default().push((id, record));
+        self.records.get_or_insert_default().push((id.or(release), record));
     }
 
     /// The records that were made since the last call.
@@ -32,6 +33,13 @@ impl Outbox {
 
     /// The records of these moves are on the disk, or else never will be, and the moves are dropped.
     pub fn on_stored(&mut self, ids: &[MoveId], is_stored: bool) {
+        if ids.contains(&RELEASE) {
+            self.release = (!is_stored).then_some(Release::Failed);
+        } else if is_stored {
+            self.try_release_again();
+        }
+        // A page writes one thing at a time, so its last fold is on the disk too.
+        self.unfolded[0].take_if(|_| is_stored);
         let mut ids = Vec::from_iter(ids.iter().copied().filter(|it| self.unstored.remove(it)));
         if !is_stored {
             ids.sort();
@@ -46,7 +54,7 @@ impl Outbox {
         // The answer to its own write may still be on its way, and a fold must not leave the move out.
         let own = self.moves.iter().filter(|it| self.unstored.contains(&it.id));
         let found = own.filter(|it| other.moves.iter().any(|o| o.number % LAP == it.number % LAP));
-        self.on_stored(&Vec::from_iter(found.map(|it| it.id)), true);
+        Vec::from_iter(found.map(|it| it.id)).iter().for_each(|it| _ = self.unstored.remove(it));
         let known = self.next_id;
         self.merge(other);
         Ok(self.next_id > known)
@@ -60,6 +68,15 @@ impl Outbox {
     /// The one record that replaces all that are stored.
     pub fn fold(&mut self) -> Vec<u8> {
         self.has_changed = false;
+        self.unfolded = [self.unfolded.into_iter().flatten().min(), None];
+        self.try_release_again();
         self.encode()
+    }
+
+    fn try_release_again(&mut self) {
+        self.release
+            .iter_mut()
+            .filter(|it| **it == Release::Failed)
+            .for_each(|it| *it = Release::Due);
     }
 }

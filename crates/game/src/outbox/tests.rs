@@ -228,8 +228,14 @@ fn play_elsewhere(sessions: usize, log: &mut Vec<Bytes>) -> Option<Bytes> {
 }
 
 fn reopen_after(sessions: usize) {
-    let (mut closed, mut log) = (Tab::open(None, 1, None), Vec::new());
+    let mut closed = Tab::open(None, 1, None);
+    assert_eq!(closed.send().count(), 0);
     closed.play(1);
+    reopen(&closed, sessions);
+}
+
+fn reopen(closed: &Tab, sessions: usize) {
+    let mut log = Vec::new();
     let snapshot = play_elsewhere(sessions, &mut log);
     let mut tab = Tab::open(Some(&closed.stored()), 9, snapshot.as_ref());
     tab.finish(&mut log);
@@ -294,7 +300,7 @@ fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
     }
     whole[..21].fill(0);
     assert_eq!(numbers(&whole), [1, 2, 3, 4, 5]);
-    whole[..21].copy_from_slice(b"murmuration outbox 3\n");
+    whole[..21].copy_from_slice(b"murmuration outbox 4\n");
     assert!(Outbox::read(Some(&whole), 9).is_err_and(|it| it.contains("Run that version")));
 }
 
@@ -411,7 +417,8 @@ fn a_page_sends_each_stored_move_once_and_no_other() {
                     for (id, record) in outbox.take_records() {
                         let is_stored = rng.u8(..4) > 0;
                         let (made, _) = Outbox::read(Some(&record), 0).unwrap();
-                        stored.extend(is_stored.then(|| value(&made.moves[0].body.json())));
+                        let made = made.moves.front().filter(|_| is_stored);
+                        stored.extend(made.map(|it| value(&it.body.json())));
                         storage.extend(is_stored.then_some(record));
                         unanswered.push((id.unwrap(), is_stored));
                     }
@@ -427,8 +434,173 @@ fn a_page_sends_each_stored_move_once_and_no_other() {
             }
         }
         let mut last = open(&storage, rng.u64(..));
+        last.game.outbox().records = None;
         last.finish(&mut log);
         last.turns.sort();
         assert_eq!(last.turns, Vec::from_iter(stored), "seed {seed}");
     }
+}
+
+#[test]
+fn a_move_that_is_made_before_the_game_is_ready_outlasts_any_number_of_sessions() {
+    let mut closed = Tab::open(None, 1, None);
+    closed.play(1);
+    reopen(&closed, RUNS_KEPT + 2);
+}
+
+/// Only a member can tell that its outbox is a copy.
+#[test]
+#[should_panic(expected = "it has a second turn")]
+fn known_issue_an_unnoticed_copy_repeats_an_early_move_after_many_sessions_elsewhere() {
+    let (mut tab, mut log) = (Tab::open(None, 1, None), Vec::new());
+    tab.play(1);
+    let copy = tab.stored();
+    tab.finish(&mut log);
+    let snapshot = play_elsewhere(RUNS_KEPT + 2, &mut log);
+    let mut restored = Tab::open(Some(&copy), 9, snapshot.as_ref());
+    restored.finish(&mut log);
+    assert!(restored.turns.is_empty(), "it has a second turn");
+}
+
+fn pasts(outbox: &Outbox) -> Vec<bool> {
+    outbox.moves.iter().map(|it| it.past == Past::Early).collect()
+}
+
+fn open_file(folder: &std::path::Path, topic: Option<&str>) -> Outbox {
+    let (topic, waker) = (topic.map(|it| it.parse().unwrap()), std::task::Waker::noop().clone());
+    Outbox::open(folder, PeerId([1; 32]), topic.as_ref(), waker).unwrap()
+}
+
+#[test]
+fn a_file_says_that_a_move_is_early_only_until_it_is_sent_and_never_in_a_copy() {
+    let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    open_file(folder.path(), None).push(Body::Move("1".into())).unwrap();
+    for file in folder.path().read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    assert_eq!(pasts(&open_file(copy.path(), None)), [false]);
+    let mut outbox = open_file(folder.path(), None);
+    assert_eq!(pasts(&outbox), [true]);
+    while outbox.envelopes_from(0, 1).is_empty() {
+        std::thread::yield_now();
+    }
+    drop(outbox);
+    assert_eq!(pasts(&open_file(folder.path(), None)), [false]);
+}
+
+/// Pages of one key share a storage, in which a write may fail or come late.
+#[test]
+fn no_page_takes_a_move_for_early_once_any_has_sent_it() {
+    let load = |storage: &[Vec<u8>], seed| {
+        let mut outbox = Outbox::read(storage.first().map(|it| &it[..]), seed).unwrap().0.in_page();
+        storage.iter().skip(1).for_each(|it| _ = outbox.adopt(it).unwrap());
+        outbox
+    };
+    let early = |outbox: &Outbox| {
+        let moves = outbox.moves.iter().filter(|it| it.past == Past::Early);
+        BTreeSet::from_iter(moves.map(|it| it.number))
+    };
+    let (mut kept, mut released) = (0, 0);
+    for seed in 0..200 {
+        let (mut rng, mut storage, mut sent) = (Rng::with_seed(seed), Vec::new(), BTreeSet::new());
+        let mut pages = [(); 2].map(|()| load(&[], rng.u64(..)));
+        for _ in 0..60 {
+            let page = &mut pages[rng.usize(..2)];
+            match rng.u8(..10) {
+                0..2 => _ = page.push(Body::Move("1".into())).unwrap(),
+                2..5 => {
+                    let (records, is_stored) = (page.take_records(), rng.u8(..5) > 0);
+                    page.on_stored(&Vec::from_iter(records.iter().flat_map(|it| it.0)), is_stored);
+                    storage.extend(records.into_iter().filter(|_| is_stored).map(|it| it.1));
+                }
+                5 => {
+                    storage.iter().for_each(|it| _ = page.adopt(it).unwrap());
+                    assert!(early(page).is_disjoint(&sent), "seed {seed}");
+                    storage = vec![page.fold()];
+                }
+                6..9 => sent.extend(page.envelopes_from(0, 9).into_iter().map(|it| it.0)),
+                _ => *page = load(&storage, rng.u64(..)),
+            }
+            let found = early(&load(&storage, 0));
+            assert!(found.is_disjoint(&sent), "seed {seed}");
+            kept += found.len();
+        }
+        released += sent.len();
+    }
+    assert!(kept > 1000 && released > 100, "{kept} {released}");
+}
+
+#[test]
+fn the_world_keeps_a_pages_outcomes_until_the_page_has_stored_them() {
+    for seed in 0..30 {
+        let (mut rng, mut log, mut storage) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+        let mut tab = Tab::open(None, 1, None);
+        tab.game.outbox().records = Some(Vec::new());
+        for value in 1..rng.u32(5..40) {
+            tab.play(value);
+            for _ in 0..2 {
+                let records = tab.game.outbox().take_records();
+                tab.game
+                    .outbox()
+                    .on_stored(&Vec::from_iter(records.iter().flat_map(|it| it.0)), true);
+                storage.extend(records.into_iter().map(|it| it.1));
+                log.extend(tab.send());
+            }
+            tab.read(&log);
+            if rng.u8(..9) == 0 {
+                storage = vec![tab.game.outbox().fold()];
+            }
+        }
+        let mut next = Tab::open(Some(&storage[0]), 9, Some(&tab.game.snapshot()));
+        storage[1..].iter().for_each(|it| _ = next.game.outbox().adopt(it).unwrap());
+        next.read(&log);
+        assert!(next.outcomes.iter().all(|it| tab.outcomes.contains(it)), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_moves_under_the_first_topics_other_name_keep_their_order() {
+    for [first, second] in [[None, Some("north")], [Some("north"), None]] {
+        for moves_before_the_last_session in [0, 1] {
+            let (folder, mut made) = (tempfile::tempdir().unwrap(), 0);
+            let mut play = |topic, count| {
+                let mut outbox = open_file(folder.path(), topic);
+                for _ in 0..count {
+                    made += 1;
+                    outbox.push(Body::Move(format!(r#"["p",{made}]"#).into())).unwrap();
+                }
+                outbox
+            };
+            play(first, 3);
+            for file in folder.path().read_dir().unwrap().flatten() {
+                let is_outbox = file.path().extension().is_none();
+                let file = std::fs::File::options().write(true).open(file.path()).unwrap();
+                is_outbox.then(|| file.set_modified(std::time::UNIX_EPOCH).unwrap());
+            }
+            (moves_before_the_last_session > 0).then(|| play(second, 1));
+            let mut outbox = play(second, 2);
+            let other = first.map(|it| it.parse().unwrap());
+            outbox.absorb(folder.path(), PeerId([1; 32]), other.as_ref()).unwrap();
+            assert!(outbox.moves.iter().map(|it| value(&it.body.json())).eq(1..=made));
+            assert!(outbox.moves.iter().is_sorted_by(|a, b| a.id < b.id));
+        }
+    }
+}
+
+#[test]
+fn an_outcome_that_comes_again_waits_for_its_turn_or_else_until_the_game_is_ready() {
+    let (mut tab, mut log) = (Tab::open(None, 1, None), vec![Bytes::from(r#"["p",1]"#); 3]);
+    tab.handed_out = None;
+    tab.play(2);
+    tab.finish(&mut log);
+    let mut again = Tab::open(Some(&tab.stored()), 9, None);
+    again.read(&log[..3]);
+    assert_eq!(again.outcomes, []);
+    again.read(&log);
+    assert_eq!(again.outcomes, tab.outcomes);
+
+    let mut recovered = Tab::open(Some(&tab.stored()), 9, None);
+    assert_eq!(recovered.send().count(), 0);
+    recovered.read(&[]);
+    assert_eq!(recovered.outcomes, tab.outcomes);
 }

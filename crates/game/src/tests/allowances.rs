@@ -205,3 +205,27 @@ fn an_engine_that_is_behind_spends_little_on_predictions() {
     town.converge();
     assert_eq!(read(town.peers[ann].screen.predicted(0), &["done"]), 2000);
 }
+
+#[test]
+fn a_bid_whose_deposit_is_put_off_is_sent_again_and_counts_once() {
+    let mut town = Town::new(&class(
+        r#"static moves = { survey: [] };
+        paid = 0; bids = null;
+        start(ctx) { ctx.showdown({ name: "lot", commitMs: 30000, revealMs: 4000, deposit: true }, "close"); }
+        survey() { for (let cell = 0; cell < 700000; cell++) Math.sqrt(cell); }
+        committed() { this.paid++; }
+        close(ctx) { this.bids = Object.values(ctx.revealed.values); }"#,
+    ));
+    let ann = town.join(1);
+    town.run_until(|it| it.peers[ann].screen.is_ready);
+    (0..6).for_each(|_| _ = town.play(ann, r#"["survey"]"#));
+    town.run_until(|it| !it.peers[ann].outcomes.is_empty());
+    town.peers[ann].screen.commit("lot", b"50", town.time).unwrap();
+    town.run_until(|it| {
+        !it.read(ann, &["bids"]).is_null() && it.peers[ann].screen.unsettled() == 0
+    });
+    let is_put_off =
+        |it: &crate::Notice| matches!(&it.news, News::Move { outcome, .. } if outcome.is_put_off());
+    assert!(town.peers[ann].news.iter().any(is_put_off));
+    assert_eq!(town.read(ann, &[]), serde_json::json!({"paid": 1, "bids": [50]}));
+}
