@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::game::{Game, offer_of};
 use crate::screen::Tray;
-use crate::{News, Wait};
+use crate::{News, Outcomes, Wait};
 
 /// Of those that wait for the disk or the program, only the newest are kept. The log covers the others.
 const MOST_WAITING: usize = 8;
@@ -52,7 +52,13 @@ fn apart<T: Send + 'static>(
 }
 
 async fn store(node: Node, Due { place, game, corrects, .. }: Due) -> Stored {
-    let bytes = apart(move || game.encode()).await.map_err(|it| (it.into(), None))?;
+    let outcomes = node.companion::<Outcomes>();
+    let prepare = move || {
+        // No restart computes the outcomes that this snapshot covers again.
+        outcomes.sync();
+        game.encode()
+    };
+    let bytes = apart(prepare).await.map_err(|it| (it.into(), None))?;
     let stored = match corrects {
         Some(agreed) => node.correct_snapshot(agreed, place, bytes.clone()),
         None => node.put_module_snapshot(place, bytes.clone()),

@@ -84,7 +84,7 @@ impl Outcomes {
     }
 
     /// Waits until all that has been noted is on the disk.
-    pub fn sync(&self) {
+    pub(crate) fn sync(&self) {
         let unsynced = lock(&self.0).as_mut().and_then(|book| {
             (!std::mem::replace(&mut book.is_synced, true)).then(|| book.folder.clone())
         });
