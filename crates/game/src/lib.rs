@@ -69,7 +69,7 @@ pub use line::Line;
 pub use member::{Activation, JsonSession};
 #[cfg(feature = "member")]
 #[doc(hidden)]
-pub use member::{Onlooker, Sight};
+pub use member::{Onlooker, Retelling, Sight};
 pub use murmuration_module::{Entry, Field, Manifest, Module, ModuleId, State};
 #[cfg(feature = "member")]
 pub use murmuration_rules::{Context, Illegal, Patch, Patched, Rules, Table, Versions};

@@ -28,6 +28,7 @@ mod migrations;
 mod old_folders;
 mod openapi;
 mod operating;
+mod origins;
 mod owner;
 mod places;
 mod refusals;

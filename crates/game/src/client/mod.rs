@@ -219,6 +219,8 @@ impl Link for Visitor<'_> {
     }
 
     fn dispute(&mut self, stage: &mut Stage, game: &Game) -> Option<Dispute> {
+        // A rescue ends a dispute, and the game must be compared again.
+        self.memory.dispute.take_if(|it| it.position < game.clock.rescued_at);
         if self.memory.dispute.is_none() {
             let found = match &mut self.memory.audit {
                 Some(audit) if self.is_drained => audit.compare(self.client, stage, game),

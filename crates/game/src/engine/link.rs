@@ -36,6 +36,17 @@ pub(crate) enum Input {
     GivenUp,
 }
 
+/// The world's agreed snapshot, as a game that is stuck before it finds it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(not(feature = "member"), expect(dead_code, reason = "only a member looks for one"))]
+pub(crate) enum Ahead {
+    Nothing,
+    Sought,
+    /// No peer within reach holds the one of this position.
+    Missing(Position),
+    Held(Position),
+}
+
 /// The world has another state at a position than this game had.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Dispute {
@@ -98,6 +109,11 @@ pub(crate) trait Link {
     #[cfg(feature = "member")]
     fn ledger_version(&self) -> murmuration_chain::types::LedgerVersion {
         Default::default()
+    }
+
+    /// Looks for an agreed snapshot from this position on, while the stream goes on.
+    fn look_ahead(&mut self, _at_least: Position) -> Ahead {
+        Ahead::Nothing
     }
 
     /// What its key as a dealer follows from. It must be the same in every session, and in no other world.

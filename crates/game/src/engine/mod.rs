@@ -34,7 +34,7 @@ use crate::screen::{Batch, Desk, Opening, Part};
 use crate::snapshot::Clock;
 use crate::{GameError, News, Outcome, View, Wait, lock};
 
-pub(crate) use self::link::{Dispute, Input, Link, Rival, Start};
+pub(crate) use self::link::{Ahead, Dispute, Input, Link, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
 pub(crate) use self::stuck::Rescue;
@@ -317,6 +317,7 @@ impl Engine {
 
     /// Does all that is not tied to one item.
     fn review(&mut self, link: &mut dyn Link, is_idle: bool) -> Result<(), GameError> {
+        self.skip_ahead(link);
         let has_caught_up = self.note_wait(link)? && link.has_caught_up(self.furthest(), is_idle);
         // A page may have adopted moves that have had their turn.
         if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {

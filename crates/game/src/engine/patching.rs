@@ -7,7 +7,7 @@ use murmuration_chain::types::{Identity, LedgerVersion, Post};
 use murmuration_module::ModuleId;
 
 use super::stuck::{Cause, UNCOVERED};
-use super::{Engine, Held, Link, Mode};
+use super::{Ahead, Engine, Held, Link, Mode};
 use crate::game::{Game, topics_of};
 use crate::library::Halt;
 use crate::player::UNNUMBERED;
@@ -72,8 +72,12 @@ impl Engine {
         }
     }
 
+    pub(super) fn is_about_to_sign(&self) -> bool {
+        self.patches.front().is_some_and(|it| it.signed.is_none())
+    }
+
     pub(super) fn review_patches(&mut self, has_caught_up: bool) {
-        let is_stuck = matches!(&self.mode, Mode::Stuck(it) if !matches!(it.cause, Cause::Lacks(id) if self.library.has(id)));
+        let is_stuck = matches!(&self.mode, Mode::Stuck(it) if it.ahead != Ahead::Sought && !matches!(it.cause, Cause::Lacks(id) if self.library.has(id)));
         match self.patches.front().map(|it| it.signed.as_ref().map(|it| it.terms)) {
             Some(Some(terms)) => {
                 // A snapshot may have taken the game past it, or another activation may have come first.
@@ -138,6 +142,15 @@ impl Engine {
             (_, Held::Game(game)) if !rescue => return Ok((game.activation(), None)),
             _ => return Err(NOT_STUCK.into()),
         };
+        // A base before an agreed snapshot would throw that state away.
+        if let Ahead::Missing(agreed) | Ahead::Held(agreed) = stuck.ahead
+            && (stuck.cause == Cause::NoRules || clock.position.0 == 0)
+        {
+            return Err(format!(
+                "the world has agreed on a snapshot at position {agreed}, and this game has not got that far. Start a \
+                peer that holds that snapshot, and activate there or here again"
+            ));
+        }
         let native = if let Held::Origin(Some(bytes)) = &self.held {
             Some(blake3::hash(bytes).into())
         } else {

@@ -4,13 +4,17 @@
 //! state than the world has sealed. It keeps its state, gives no outcomes, and reads ahead for a *rescue*: an activation
 //! that takes effect where the owner's own game stuck. Any game that meets one goes back to that base, moves to the new
 //! module there, and plays all later events on it. A game that native rules stored comes across in the same way.
+//!
+//! An agreed snapshot further on may spare a game the rules that it lacks, and spare a rescue the moves that it covers.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::Position;
 use murmuration_client::Delivery;
 use murmuration_module::ModuleId;
 
-use super::{Dispute, Engine, Held, Link, Mode, Start};
+use super::{Ahead, Dispute, Engine, Held, Link, Mode, Start};
 use crate::engine::trouble::{Trouble, stage};
 use crate::envelope::{Body, unwrap};
 use crate::game::Game;
@@ -20,9 +24,13 @@ use crate::terms::{Base, Terms};
 use crate::{GameError, Wait};
 
 pub(super) const UNCOVERED: &str = "moves have been made since the stored game's last snapshot, and native rules \
-    may have settled them. Run the earlier program with no other player, wait for a minute (two for each MiB of a \
-    larger state) and make one move, so that it takes a snapshot that covers them. Stop it a few seconds later. Or \
-    activate with `rescue`, to play them again on the new rules";
+    may have settled them. While `murmuration status` shows ledger version 2 or less, you can run the earlier program \
+    with no other player, wait for a minute (two for each MiB of a larger state) and make one move, so that it takes \
+    a snapshot that covers them. Stop it a few seconds later. Otherwise activate with `rescue`, which plays only \
+    those moves again, on the new rules";
+
+/// Skipping loses news, so a module that has been replaced has this long to come. A slow line takes about half of it.
+const PATIENCE_BEFORE_A_SKIP: Duration = Duration::from_secs(10);
 
 pub(super) struct Stuck {
     pub cause: Cause,
@@ -34,6 +42,9 @@ pub(super) struct Stuck {
     pub serial: u64,
     /// Whether any move or bid lies in between.
     pub has_moves: bool,
+    /// Where the owner has since activated another module than the one that it lacks.
+    replaced_at: Option<Position>,
+    pub ahead: Ahead,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,6 +111,8 @@ impl Engine {
             seen: self.place.position,
             serial,
             has_moves: false,
+            replaced_at: None,
+            ahead: Ahead::Nothing,
         });
     }
 
@@ -139,11 +152,43 @@ impl Engine {
         if let Some(terms) = Terms::in_event(&self.desk.player.world, &event.payload, stuck.serial)
         {
             stuck.serial = terms.serial;
+            if matches!(stuck.cause, Cause::Lacks(id) if id != terms.module()) {
+                stuck.replaced_at.get_or_insert(event.position);
+            }
             if terms.base.is_some() {
                 self.begin_rescue(link, terms, event.position);
             }
         }
         Ok(true)
+    }
+
+    /// Goes on from the world's agreed snapshot, if that needs no module that the game lacks, or the owner is about to
+    /// activate one here.
+    pub(super) fn skip_ahead(&mut self, link: &mut dyn Link) {
+        #[cfg(feature = "member")]
+        let is_ordered = self.is_about_to_sign();
+        #[cfg(not(feature = "member"))]
+        let is_ordered = false;
+        let Mode::Stuck(stuck) = &mut self.mode else { return };
+        let is_overdue = self.awaited.is_some_and(|it| link.now() >= it.1 + PATIENCE_BEFORE_A_SKIP);
+        let may_skip = match stuck.cause {
+            Cause::NoRules => true,
+            // A session that was opened after a cursor must give all news.
+            Cause::Lacks(_) => self.feed.last.is_none(),
+            Cause::Machine => false,
+            Cause::Differs(_) => return,
+        };
+        let useful = match is_ordered {
+            true => Some(self.place.position + 1),
+            false => stuck.replaced_at.filter(|_| may_skip && is_overdue),
+        };
+        // A rescue has outdated any snapshot before its event.
+        let rescues = self.rescues.iter().filter(|it| !it.has_failed).map(|it| it.position);
+        let at_least = useful.map(|it| rescues.fold(it, Position::max));
+        stuck.ahead = match at_least.map_or(Ahead::Nothing, |it| link.look_ahead(it)) {
+            Ahead::Held(position) if may_skip => return self.fetch(link, position),
+            other => other,
+        };
     }
 
     /// Goes back for an activation that has a base.

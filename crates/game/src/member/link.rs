@@ -16,11 +16,13 @@ use murmuration::{
 use murmuration_client::{Delivery, Item};
 use murmuration_module::ModuleId;
 
+use super::lookout::Lookout;
+use super::reveals::Reveals;
 use super::saver::{Due, Saver, keep, keep_sealed};
 use super::signal::Delay;
 use super::tentative::Guesses;
 use super::{Shared, TICK, repair};
-use crate::engine::{Dispute, Input, Link, Rival, Start};
+use crate::engine::{Ahead, Dispute, Input, Link, Rival, Start};
 use crate::envelope::{Body, Turn, wrap};
 use crate::game::{FAR_BEHIND, Game, offer_of};
 use crate::member::saver::ASK_AGAIN;
@@ -37,9 +39,6 @@ const MESSENGERS: u64 = 8;
 /// How many of its snapshots' positions it remembers, which is enough for a long replay.
 const POSITIONS_KEPT: usize = 4096;
 
-/// About as many moves as a daemon keeps the news of.
-const MOST_RETOLD: u64 = 40_000;
-
 pub(super) struct Member {
     shared: Arc<Shared>,
     node: Node,
@@ -53,6 +52,7 @@ pub(super) struct Member {
     /// When to look how far behind it has opened, until it has done so with its peer live.
     shortcut_at: Option<Instant>,
     source: Source,
+    lookout: Lookout,
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up. Or else why it waits.
     goal: Result<Position, (Wait, String)>,
@@ -72,8 +72,7 @@ pub(super) struct Member {
     dispute: Option<(Instant, Option<Dispute>)>,
     keeping: Option<BoxFuture<'static, Option<News>>>,
     others: Guesses,
-    /// The showdowns in which the peer reveals the player's bid by itself, even if the game is busy.
-    followed: BTreeSet<[u8; 32]>,
+    reveals: Reveals,
     bans_at: Duration,
 }
 
@@ -107,39 +106,18 @@ async fn search(node: Node, start: Start, has_played: bool) -> Result<Option<Sna
     }
 }
 
-/// A daemon cannot know what its callers have heard, so it begins a few snapshots back if that takes little time.
-async fn search_further_back(node: Node) -> Result<Option<Snapshot>, Stopped> {
-    let (held, reach) = (node.snapshots(), node.place().position - MOST_RETOLD);
-    let has_beginning = node.world().module().is_some()
-        && node.stats().log.retained_after == Position(0)
-        && held.len() < 3;
-    let mut starts =
-        has_beginning.then_some(Position(0)).into_iter().chain(held.iter().map(|it| it.position));
-    if let Some(start) = starts.find(|it| *it >= reach) {
-        // What native rules have settled must never be played again.
-        let found = node.own_snapshot(start + 1, false).await?;
-        if found.as_ref().map_or(has_beginning, |it| Game::has_made(&it.bytes)) {
-            return Ok(found);
-        }
-    }
-    search(node, Start::Newest, true).await
-}
-
 impl Member {
     pub fn new(shared: Arc<Shared>, has_played: bool, opening: &Opening) -> Self {
-        let (node, is_daemon) = (shared.node(), opening.is_daemon);
-        let origin = match is_daemon && has_played {
-            true => search_further_back(node.clone()).boxed(),
-            false => search(node.clone(), Start::Newest, has_played).boxed(),
-        };
+        let node = shared.node();
         Self {
             waker: shared.work.clone().into(),
             started: Instant::now(),
-            repairs: !is_daemon,
+            repairs: !opening.is_daemon,
             has_played,
             needs_all_news: opening.after.is_some(),
             shortcut_at: opening.after.is_none().then(Instant::now),
-            source: Source::Searching(origin),
+            source: Source::Searching(search(node.clone(), Start::Newest, has_played).boxed()),
+            lookout: Lookout::default(),
             states: states_of(&node),
             goal: Ok(Position(u64::MAX)),
             trouble: None,
@@ -154,7 +132,7 @@ impl Member {
             dispute: None,
             keeping: None,
             others: Guesses::default(),
-            followed: BTreeSet::new(),
+            reveals: Reveals::resume(&node),
             bans_at: Duration::ZERO,
             node,
             shared,
@@ -261,22 +239,6 @@ impl Member {
             }
         }
     }
-
-    fn follow_showdowns(&mut self, game: &Game, Replica { record, topic, .. }: &Replica) {
-        let ids =
-            BTreeSet::from_iter(lock(&self.shared.desk.player.outbox).commitments.keys().copied());
-        for bids in ids.difference(&self.followed).flat_map(|it| record.showdowns(it)) {
-            // One whose commitment has had its turn would have to read old events, and the game can reveal that.
-            if bids.awaits(record, self.node.id(), &self.shared.desk.player.account) {
-                drop(self.node.commit_reveal_in(
-                    (topic.clone(), game.clock.position),
-                    &bids.whole_terms(record),
-                    None,
-                ));
-            }
-        }
-        self.followed = ids;
-    }
 }
 
 impl Link for Member {
@@ -297,7 +259,11 @@ impl Link for Member {
         let search = search(self.node.clone(), start, self.has_played);
         self.source =
             Source::Searching(stored.then(|_| OptionFuture::from(pause)).then(|_| search).boxed());
-        self.keeping = None;
+        (self.keeping, self.lookout) = (None, Lookout::default());
+    }
+
+    fn look_ahead(&mut self, at_least: Position) -> Ahead {
+        self.lookout.poll(&mut Context::from_waker(&self.waker), &self.node, at_least)
     }
 
     fn read(&mut self) -> Result<Option<Input>, GameError> {
@@ -517,7 +483,7 @@ impl Link for Member {
         let has_withdrawn = news.len() > before;
         if let Some((game, replica)) = ready {
             self.others.poll(cx, &self.node, (game.clock.position, &replica.record), news);
-            self.follow_showdowns(game, replica);
+            self.reveals.follow(&self.node, &desk.player, game, replica);
             if self.now() >= self.bans_at {
                 self.bans_at = self.now() + BANS_EVERY;
                 self.pass_on_bans(game);

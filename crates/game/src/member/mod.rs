@@ -2,8 +2,11 @@
 
 mod activation;
 mod link;
+mod lookout;
 mod onlooker;
 mod repair;
+mod retell;
+mod reveals;
 mod saver;
 mod session;
 mod signal;
@@ -24,6 +27,7 @@ use self::link::Member;
 use self::onlooker::Showing;
 pub use self::onlooker::{Onlooker, Sight};
 pub(crate) use self::repair::Restarts;
+pub use self::retell::Retelling;
 pub use self::session::JsonSession;
 pub(crate) use self::signal::Signal;
 use crate::engine::{Engine, Manner, Order};

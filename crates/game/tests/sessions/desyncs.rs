@@ -1,6 +1,7 @@
 //! What a member does when the world seals another state than its own.
 
 use std::fs;
+use std::time::Duration;
 
 use murmuration::{Bytes, Node, Position, SnapshotError};
 use murmuration_game::*;
@@ -93,6 +94,18 @@ fn an_outvoted_peer_takes_the_worlds_state_only_once_its_player_has_deleted_its_
     let mut ann: Player = world.start("ann", Some(&mods[0]));
     until!(ann => ann.game.is_ready());
     assert!(!is_honest(&ann));
+
+    // The cure lasts, also at a daemon, which tells earlier news again.
+    let hash = ann.game.view().hash();
+    ann.crash();
+    let node = Node::start(world.options("ann", Some(&mods[0]))).unwrap();
+    let opening = Opening { is_daemon: true, ..Opening::default() };
+    let mut daemon = JsonSession::open(node, opening).unwrap();
+    while !daemon.is_ready() {
+        let news = daemon.next_timeout(Duration::from_secs(90)).unwrap().unwrap();
+        assert!(!matches!(news, News::Waiting(Wait::Desync, _)), "{news:?}");
+    }
+    assert_eq!(daemon.view().hash(), hash);
 }
 
 #[test]

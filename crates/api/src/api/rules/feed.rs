@@ -24,6 +24,8 @@ pub(super) struct Feed {
     bytes: usize,
     /// It has all of the world's news after this.
     start: Cursor,
+    /// The news before that is being told again, and streams that need it wait.
+    awaits_earlier: bool,
 }
 
 struct Line {
@@ -99,7 +101,23 @@ impl Feed {
     pub fn restart(&mut self, cursor: Cursor) {
         // With one more, even a stream that had read every line must find its place again.
         self.dropped += self.lines.len() as u64 + 1;
-        (self.lines, self.bytes, self.start) = (VecDeque::new(), 0, cursor);
+        *self = Self { dropped: self.dropped, start: cursor, ..Self::default() };
+    }
+
+    /// Call this just after a restart, and then [`prepend`](Self::prepend).
+    pub fn await_earlier(&mut self) {
+        self.dropped += (MOST_BYTES / LINE_BYTES) as u64;
+        self.awaits_earlier = true;
+    }
+
+    /// Takes the news that it has awaited, if that could be had and still leads up to its own.
+    pub fn prepend(&mut self, earlier: Option<Self>) {
+        let is_awaited = std::mem::take(&mut self.awaits_earlier);
+        if let Some(mut earlier) = earlier.filter(|it| is_awaited && it.cursor() == self.start) {
+            (self.dropped, self.start) = (self.dropped - earlier.lines.len() as u64, earlier.start);
+            earlier.lines.append(&mut self.lines);
+            (self.lines, self.bytes) = (earlier.lines, self.bytes + earlier.bytes);
+        }
     }
 
     pub fn push(&mut self, cursor: Cursor, text: Bytes, at: Instant) {
@@ -110,12 +128,16 @@ impl Feed {
         {
             self.bytes -= LINE_BYTES + old.text.len();
             (self.dropped, self.start) = (self.dropped + 1, old.cursor);
+            self.awaits_earlier = false;
         }
     }
 
     /// A stream's next lines, up to about `room` bytes.
     pub fn read(&self, reading: &mut Reading, room: usize) -> Vec<u8> {
         let mut text = Vec::new();
+        if self.awaits_earlier && reading.cursor < self.start {
+            return text;
+        }
         let known = reading.next.and_then(|it| it.checked_sub(self.dropped));
         let mut index = known.map_or_else(|| self.seek(reading, &mut text), |it| it as usize);
         while let Some(line) =

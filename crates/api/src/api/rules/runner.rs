@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use murmuration::{Bytes, Node, OwnerKey, Position};
 use murmuration_game::{
     Activation, Cursor, GameError, JsonSession, Line, MoveId, News, Notice, Opening, Outcome,
-    Outcomes, View, Wait,
+    Outcomes, Retelling, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
@@ -120,12 +121,21 @@ impl Runner {
         let (orders, queue) = mpsc::channel(16);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let open = if screen.is_some() { JsonSession::open } else { JsonSession::open_in_batches };
-        let outcomes = Outcomes::of(node);
+        let (outcomes, resumed_at) = (Outcomes::of(node), Some(node.place().position));
         let opened = open(node.clone(), Opening { is_daemon: true, ..Opening::default() });
         std::thread::Builder::new().name("murmuration-news".into()).spawn(move || {
             let outcome = opened.and_then(|session| {
-                let (activations, warned) = Default::default();
-                let desk = Desk { session, post: &post, screen, outcomes, activations, warned };
+                let (activations, warned, retold) = Default::default();
+                let desk = Desk {
+                    session,
+                    post: &post,
+                    screen,
+                    outcomes,
+                    activations,
+                    warned,
+                    resumed_at,
+                    retold,
+                };
                 runtime.block_on(desk.run(queue))
             });
             if let Err(why) = outcome {
@@ -222,6 +232,22 @@ fn failure(news: &News) -> Option<&str> {
     }
 }
 
+/// Gathers the news on a thread of its own. If that cannot start, the answer is an error.
+fn retell(retelling: Retelling) -> oneshot::Receiver<Option<Feed>> {
+    let (reply, answer) = oneshot::channel();
+    let begin = |start| {
+        let mut feed = Feed::default();
+        feed.restart(start);
+        feed
+    };
+    let add = |feed: &mut Feed, notice: Notice| {
+        feed.push(notice.cursor.unwrap_or(feed.cursor()), Line::of(&notice).into(), Instant::now())
+    };
+    let thread = std::thread::Builder::new().name("murmuration-retell".into());
+    _ = thread.spawn(move || _ = reply.send(retelling.gather(begin, add)));
+    answer
+}
+
 struct Desk<'a> {
     session: JsonSession,
     post: &'a watch::Sender<Board>,
@@ -229,6 +255,9 @@ struct Desk<'a> {
     outcomes: Arc<Outcomes>,
     activations: Vec<(MoveId, Reply<(Outcome, Position)>)>,
     warned: Option<Instant>,
+    /// How far the peer had got before it started, until the game has loaded a state.
+    resumed_at: Option<Position>,
+    retold: Option<oneshot::Receiver<Option<Feed>>>,
 }
 
 impl Desk<'_> {
@@ -241,6 +270,10 @@ impl Desk<'_> {
                     None => return Ok(()),
                 },
                 news = self.session.next() => self.take(Some(news?))?,
+                Some(earlier) = OptionFuture::from(self.retold.as_mut()) => {
+                    self.retold = None;
+                    self.post.send_modify(|board| board.feed.prepend(earlier.ok().flatten()));
+                }
                 () = sleep(LOOK_EVERY), if has_state => self.take(None)?,
             }
         }
@@ -260,10 +293,15 @@ impl Desk<'_> {
     fn take(&mut self, first: Option<News>) -> Result<(), GameError> {
         let mut next =
             first.map_or_else(|| self.session.next_timeout(Duration::ZERO), |it| Ok(Some(it)));
-        let mut batch = Vec::new();
+        let (mut batch, mut retelling) = (Vec::new(), None);
         while let Ok(Some(news)) = next {
             self.screen.iter().for_each(|show| show(&news, self.session.view()));
             self.log(&news);
+            if let News::Loaded(position) = news {
+                // An earlier run may have told what this snapshot covers.
+                retelling = (self.resumed_at.take() >= Some(position))
+                    .then(|| Retelling::before(self.session.node(), self.session.view()));
+            }
             self.outcomes.note(&news, self.session.view());
             let (cursor, start) = (self.session.cursor(), self.session.view().start_of(&news));
             batch.push(Posting::new(
@@ -278,7 +316,11 @@ impl Desk<'_> {
         let Self { session, post, .. } = self;
         let (view, is_named) = (session.view().clone(), session.is_named());
         let mut settled = Vec::new();
-        post.send_modify(|board| settled = board.take(batch, view, is_named));
+        post.send_modify(|board| {
+            settled = board.take(batch, view, is_named);
+            retelling.iter().for_each(|_| board.feed.await_earlier());
+        });
+        self.retold = retelling.map(retell).or(self.retold.take());
         for (id, outcome, position) in settled {
             if let Some((_, reply)) = self.activations.extract_if(.., |it| it.0 == id).next() {
                 _ = reply.send(Ok((outcome, position)));

@@ -1,0 +1,164 @@
+//! Where a daemon's game begins after a restart, and where a rescue does.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Peer, World, eventually};
+use crate::rules::MARKET;
+
+const FLAGS: &str = "--api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --search-lan false";
+
+impl World {
+    /// A host or a guest.
+    fn friend(&self, name: &str, words: &str) -> Peer {
+        let mut command = self.command(&format!("{words} --data {name} {FLAGS}"));
+        command.stdout(std::process::Stdio::null());
+        self.start_with(name, command)
+    }
+
+    fn guest(&self, name: &str, of: &str) -> Peer {
+        let ticket = self.succeeds(&format!("status --data {of} --ticket"));
+        self.friend(name, &format!("join {ticket}"))
+    }
+
+    /// The market, in which a move counts for so many turns.
+    fn build_market(&self, name: &str, turns: u32) {
+        let count = format!("count() {{ this.turns += {turns}; }}");
+        self.build(name, &MARKET.replace("count() { this.turns += 1; }", &count));
+    }
+
+    fn lose_module(&self, peer: &str, name: &str) {
+        let hash = blake3::hash(&fs::read(self.path(&format!("{name}.wasm"))).unwrap());
+        fs::remove_file(self.path(&format!("{peer}/modules/{hash}.wasm"))).unwrap();
+    }
+}
+
+impl Peer {
+    fn count_up_to(&self, position: u64) {
+        let moves = position - self.status()["position"].as_u64().unwrap();
+        self.publish_all(&vec![br#"["count"]"#.to_vec(); moves as usize]);
+    }
+
+    fn has_sealed(&self, position: u64) {
+        eventually("the snapshot is agreed", || {
+            (self.status()["sealed_snapshot"]["position"] == position).then_some(())
+        });
+    }
+
+    fn lacks_rules(self) -> Self {
+        eventually("it is stuck", || (self.status()["game"]["state"] == "rules").then_some(()));
+        self
+    }
+
+    fn turns(&self) -> Value {
+        self.state("path=turns").ok()["value"].take()
+    }
+}
+
+#[test]
+fn a_rescue_at_a_daemon_keeps_every_move_that_its_newest_snapshot_covers() {
+    let world = World::with_market("--friends");
+    let host = world.found("host").playing();
+    host.count_up_to(1500);
+    host.has_sealed(1500);
+    drop(host);
+    world.lose_module("host", "market");
+    fs::remove_file(world.path("world.wasm")).unwrap();
+
+    let host = world.found("host").lacks_rules();
+    world.build_market("dearer", 2);
+    world.succeeds("game activate dearer.wasm --data host --rescue");
+    assert_eq!(host.playing().turns(), 1500);
+}
+
+#[test]
+fn a_rescue_never_begins_at_nothing_while_the_world_has_an_agreed_snapshot() {
+    let world = World::with_market("--friends");
+    let host = world.found("host").playing();
+    host.count_up_to(500);
+    host.has_sealed(500);
+    drop(host);
+    world.lose_module("host", "market");
+    fs::remove_file(world.path("world.wasm")).unwrap();
+    fs::remove_dir_all(world.path("host/snapshots")).unwrap();
+
+    let host = world.found("host").lacks_rules();
+    world.build_market("dearer", 2);
+    world.fails("game activate dearer.wasm --data host --rescue", "snapshot at position 500");
+    world.succeeds("game activate market.wasm --data host");
+    assert_eq!(host.playing().turns(), 500);
+}
+
+#[test]
+fn a_server_with_no_game_activates_a_stored_game_from_the_snapshot_that_its_players_hold() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let server = world.friend("server", "host --round-ms 50 --voters host --no-game").live();
+    let players = ["ann", "bob"].map(|it| world.guest(it, "server").live());
+    let place = players[0].publish(br#"["count"]"#).ok()["place"].take();
+    // Native rules of version 0 have counted that move as a hundred turns, and have no timers, players or accounts.
+    let state = br#"{"land": {}, "turns": 100, "bids": null}"#;
+    let snapshot = [&b"murmuration game 1\n\x01\x01\0\0\0\0\0"[..], state].concat();
+    for player in &players {
+        player.events(0).next();
+        player.call(&format!("PUT /v1/snapshots/{}", place.as_str().unwrap()), &[], &snapshot).ok();
+    }
+    server.has_sealed(1);
+    drop(players);
+
+    for flag in ["", "--rescue"] {
+        let words = format!("game activate market.wasm --data server {flag}");
+        world.fails(&words, "snapshot at position 1,");
+    }
+    let ann = world.guest("ann", "server").live();
+    eventually("the holder is in reach", || {
+        world.run("game activate market.wasm --data server", b"").ok()
+    });
+    assert_eq!([server.playing().turns(), ann.playing().turns()], [100, 100]);
+}
+
+#[test]
+fn a_game_does_not_wait_for_a_module_that_a_later_one_has_replaced() {
+    let world = World::new();
+    [("first", 1), ("second", 2), ("third", 3)]
+        .iter()
+        .for_each(|it| world.build_market(it.0, it.1));
+    let host = world.friend("host", "host --game first.wasm --round-ms 50 --voters host").playing();
+    let guest = world.guest("guest", "host").playing();
+    guest.play(json!(["count"]));
+    drop(guest);
+    for name in ["second", "third"] {
+        world.succeeds(&format!("game activate {name}.wasm --data host"));
+        host.play(json!(["count"]));
+    }
+    host.has_sealed(4);
+    drop(host);
+    world.lose_module("host", "second");
+
+    // The host has a snapshot of the last module, and the guest can get that.
+    let host = world.friend("host", "host").playing();
+    let guest = world.guest("guest", "host").playing();
+    assert_eq!([host.turns(), guest.turns()], [6, 6]);
+}
+
+#[test]
+fn a_restarted_peer_reveals_its_bid_although_its_game_is_not_ready() {
+    let world = World::with_market("--friends");
+    let host = world.found("host").playing();
+    let opened = host.play(json!(["auction"]))["position"].as_u64().unwrap();
+    let bid = br#"{"name": "lot", "value": 70}"#;
+    assert_eq!(host.call("POST /v1/commitments", &[], bid).status, 204);
+    host.events(opened).next();
+    let closed_ms = host.status()["time_ms"].as_u64().unwrap() + 10_000;
+    drop(host);
+    world.lose_module("host", "market");
+    fs::remove_file(world.path("world.wasm")).unwrap();
+
+    let host = world.found("host");
+    eventually("it has closed", || {
+        (host.status()["time_ms"].as_u64() > Some(closed_ms)).then_some(())
+    });
+    world.succeeds("game activate market.wasm --data host");
+    assert_eq!(host.playing().state("path=bids").ok()["value"], json!([70]));
+}
