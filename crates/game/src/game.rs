@@ -28,7 +28,6 @@ const SNAPSHOT_LOG: (u64, u64) = (2 << 20, 16);
 /// A slow world takes one after this long, for each MiB of that.
 const SNAPSHOT_MS_PER_MIB: u64 = 60_000;
 /// A game that has to catch up from this far before the world's newest snapshot loads that, unless it has a cursor.
-/// A daemon may go back nearly as far on purpose.
 pub(crate) const FAR_BEHIND: u64 = 50_000;
 /// About what the log takes for an event besides its payload.
 const EVENT_BYTES: u64 = 64;
@@ -208,7 +207,12 @@ impl Game {
         for place in 0..self.replicas.len() {
             stage.on(&mut self.replicas[place], |it, stage| {
                 it.head.time_ms = time_ms;
-                it.activate(stage, terms)
+                let (module, abi) = (it.module(), it.record.abi());
+                it.activate(stage, terms)?;
+                if terms.base.is_some() && it.module() != module {
+                    it.begin_replay(terms.serial, abi >= 2);
+                }
+                Ok::<_, Halt>(())
             })?;
             self.note_timers(place);
         }
@@ -293,7 +297,10 @@ impl Game {
             stage.on(replica, |it, stage| {
                 it.pass(position, time_ms, item.place.history);
                 match (&item.delivery, terms) {
-                    (_, Some(terms)) => it.activate(stage, terms)?,
+                    (_, Some(terms)) => {
+                        it.end_replay(stage.world, payload);
+                        it.activate(stage, terms)?
+                    }
                     (Delivery::Event(event), _) if is_dealers => it.dealers_event(stage, event)?,
                     (Delivery::Event(event), _) => it.event(stage, event)?,
                     (Delivery::Presence(presence), _) => {

@@ -40,6 +40,7 @@ mod outbox;
 mod player;
 mod prediction;
 mod record;
+mod replaying;
 mod replica;
 mod screen;
 mod script;
@@ -77,6 +78,8 @@ pub use news::{Cursor, MoveId, News, Notice, Outcome, Wait};
 #[cfg(feature = "member")]
 #[doc(hidden)]
 pub use outbox::Outcomes;
+#[doc(hidden)]
+pub use replaying::try_again;
 pub use screen::Opening;
 pub use script::{Passed, Played, Replay, Step, run_script};
 #[cfg(feature = "member")]

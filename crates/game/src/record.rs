@@ -40,6 +40,10 @@ pub(crate) enum Kind {
     Abi,
     /// The fields to which the running module gives initial values, from ABI 2 on.
     Declared,
+    /// The last rescue, from ABI 2 on.
+    Replaying,
+    /// A plain move that it has given a turn.
+    HadTurn,
 }
 
 /// A clone shares all of it.

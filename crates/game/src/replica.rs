@@ -13,6 +13,7 @@ use crate::envelope::{Body, pack, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
 use crate::news::{FAILED, PUT_OFF};
 use crate::record::{Player, Record};
+use crate::replaying::Replaying;
 use crate::share::Share;
 use crate::terms::Terms;
 use crate::{Cursor, News, Outcome, fitness};
@@ -219,11 +220,14 @@ impl Replica {
                 self.ban(stage, id, ban);
                 return Ok(());
             }
-            Some((None, Body::Activation(..))) => return Ok(()),
+            Some((None, Body::Activation(..))) => {
+                self.end_replay(stage.world, &event.payload);
+                return Ok(());
+            }
             _ if self.record.has_void_account(id) => self.rename(stage, id, None)?,
             _ => {}
         }
-        let mut player = self.meet(id);
+        let (mut player, replay) = (self.meet(id), self.replay());
         if content.is_none() {
             let bytes = self.record.count(event, Duration::from_millis(self.head.time_ms));
             self.charge(Some(id), RULE_STEPS + bytes * RESULT_BYTE_STEPS);
@@ -231,7 +235,7 @@ impl Replica {
         if stage.world.presence && !player.has_joined {
             // Only a move is sent again if it is deferred.
             let is_move = matches!(content, Some((_, Body::Move(_))));
-            player.has_joined = self.greet(stage, id, true, !is_move)?;
+            player.has_joined = self.greet(stage, id, true, !is_move || replay.is_some())?;
             self.record.put_player(id, &player);
         }
         let Some((turn, body)) = content else { return self.take_deposits(stage, event, player) };
@@ -239,11 +243,18 @@ impl Replica {
             return Ok(());
         }
         let outcome = match body {
+            Body::Move(_) if turn.is_none() && self.has_had_turn(event) => return Ok(()),
             Body::Move(json) => {
-                let ran = self.try_move(stage, (id, &mut player), Rule::Move(&json))?;
-                if let (None, Some(turn)) = (&ran, turn) {
-                    stage.notes.push(Note::Deferred(id, turn.number));
-                    return Ok(());
+                let spare = replay.filter(|it| it.spares(turn.is_none().then_some(&json)));
+                let ran = self.try_move(stage, (id, &mut player), Rule::Move(&json), spare)?;
+                match (&ran, turn, replay) {
+                    // In a replay it is refused instead, so that the player's later moves have their turns.
+                    (None, Some(turn), None) => {
+                        stage.notes.push(Note::Deferred(id, turn.number));
+                        return Ok(());
+                    }
+                    (Some(_), None, Some(_)) => self.note_turn(event),
+                    _ => {}
                 }
                 self.conclude_move(stage, event, json, ran)
             }
@@ -271,7 +282,8 @@ impl Replica {
         let (id, time) = (event.id.broadcaster, Duration::from_millis(self.head.time_ms));
         for bids in self.record.awaiting_deposit(event, time) {
             let name = bids.terms.name.clone();
-            let ran = self.try_move(stage, (id, &mut player), Rule::Committed(&name))?;
+            let spare = self.replay().filter(|it| it.spares(None));
+            let ran = self.try_move(stage, (id, &mut player), Rule::Committed(&name), spare)?;
             let is_final = ran.is_some();
             let json = serde_json::to_vec(&("committed", name)).expect("names have JSON");
             if self.conclude_move(stage, event, json.into(), ran) == Outcome::Taken {
@@ -290,7 +302,14 @@ impl Replica {
         stage: &mut Stage,
         (id, player): (PeerId, &mut Player),
         rule: Rule,
+        spare: Option<Replaying>,
     ) -> Result<Option<Ran>, Halt> {
+        if let Some(replay) = spare {
+            let offered = self.offer(Some(id)).steps();
+            let ran = self.run(stage, rule, (Some(id), Some(id)), Grant::Whole)?;
+            ran.iter().for_each(|it| self.spend_spare(replay, it.steps.saturating_sub(offered)));
+            return Ok(ran);
+        }
         if self.head.time_ms < player.rests_until_ms || (stage.world.presence && !player.has_joined)
         {
             return Ok(None);
@@ -385,7 +404,9 @@ impl Replica {
         if steps == 0 {
             return Ok(None);
         }
-        let ran = self.call(stage, rule, player, Limits { steps: steps + prepaid, ..limits })?;
+        let prepaid_steps = if prepaid > 0 && self.record.abi() >= 2 { prepaid } else { 0 };
+        let limits = Limits { steps: steps + prepaid, prepaid_steps, ..limits };
+        let ran = self.call(stage, rule, player, limits)?;
         self.pay(offer, sponsor, RULE_STEPS + ran.steps.saturating_sub(prepaid));
         let is_short = !is_whole && matches!(ran.verdict, Verdict::Failed(Failure::Steps, _));
         Ok((!is_short).then_some(ran))

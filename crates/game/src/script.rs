@@ -180,7 +180,7 @@ impl Replay {
         rescue
             .zip(self.game.as_mut())
             .into_iter()
-            .for_each(|(it, game)| game.note_rescue(it.terms.serial, it.position));
+            .for_each(|(it, game)| it.note_beginning(game, &self.world));
         Ok(true)
     }
 

@@ -66,6 +66,8 @@ pub struct Host {
     pub(crate) inherited: Option<Bytes>,
     /// What is left of each but the steps, which the code counts.
     pub(crate) left: Limits,
+    /// Under ABI 1 no write may pass the state's limits. Later ones judge the state that the rule leaves.
+    pub(crate) bounds_each_write: bool,
     pub(crate) manifest: Option<String>,
     pub(crate) verdict: Verdict,
     pub(crate) timers: Vec<Timer>,
@@ -173,6 +175,7 @@ impl Host {
             input,
             inherited: None,
             left,
+            bounds_each_write: true,
             manifest: None,
             verdict,
             timers,
@@ -229,7 +232,8 @@ impl Host {
         (field, row): (&str, Option<&str>),
         bytes: usize,
     ) -> Result<(), Halt> {
-        let is_late = self.left.steps.saturating_sub(guest.steps) > self.left.growing_steps;
+        let taken = self.left.steps.saturating_sub(guest.steps);
+        let is_late = taken.saturating_sub(self.left.prepaid_steps) > self.left.growing_steps;
         let old = self.state()?.store().get(&state::key(field, row)).map_or(0, <[u8]>::len);
         if is_late && bytes > old {
             let advice = if row.is_some() { "Split its rows" } else { "Make it a table" };
@@ -272,7 +276,8 @@ impl Host {
                 let value = guest.take(c, d)?;
                 self.count_written(b + d)?;
                 guest.walk(self.state()?, field, row, price::FORK_WRITTEN)?;
-                self.state()?.put(field, row, &value).map_err(bad).map(|()| 0)
+                let is_bounded = self.bounds_each_write;
+                self.state()?.write(field, row, &value, is_bounded).map_err(bad).map(|()| 0)
             }
             Import::Delete => {
                 let (key, state) = (guest.key(a, b)?, self.state()?);

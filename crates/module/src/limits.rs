@@ -51,6 +51,8 @@ pub struct Limits {
     /// After so many steps it may not make a [large](LARGE_VALUE_BYTES) entry larger. So no entry grows until no rule
     /// has the steps to use it.
     pub growing_steps: u64,
+    /// So many of its steps are for reading its input, and do not count towards those.
+    pub prepaid_steps: u64,
     /// How far its memory may grow. It is at most that of [`LARGE`](Self::LARGE).
     pub memory_bytes: u32,
     /// The length of all the keys, values, timers and news that it writes.
@@ -66,6 +68,7 @@ impl Limits {
     pub const RULE: Self = Self {
         steps: 1_000_000_000,
         growing_steps: 500_000_000,
+        prepaid_steps: 0,
         memory_bytes: 64 << 20,
         written_bytes: 16 << 20,
         timers: 10_000,
@@ -76,6 +79,7 @@ impl Limits {
     pub const LARGE: Self = Self {
         steps: 100_000_000_000,
         growing_steps: u64::MAX,
+        prepaid_steps: 0,
         memory_bytes: 1 << 30,
         written_bytes: 1 << 30,
         timers: 1_000_000,
@@ -93,6 +97,7 @@ impl Limits {
     pub(crate) const INIT: Self = Self {
         steps: 2_000_000_000,
         growing_steps: u64::MAX,
+        prepaid_steps: 0,
         memory_bytes: IMAGE_BYTES,
         written_bytes: 0,
         timers: 0,

@@ -283,6 +283,7 @@ impl Instance {
             };
         let mut host = Host {
             inherited: inherited.clone(),
+            bounds_each_write: self.module.manifest().abi == 1,
             ..Host::new(Some(state.clone()), Bytes::copy_from_slice(input), limits)
         };
         let steps = match program.run(&mut *machine, Entry::Rule, &mut host) {
@@ -299,6 +300,12 @@ impl Instance {
         let steps = steps + (reset >> 1) * price::DIRTY_PAGE;
         if steps > limits.steps && !matches!(verdict, Verdict::Failed(..)) {
             verdict = Verdict::Failed(Failure::Steps, out_of_steps(limits.steps));
+        }
+        let is_judged = verdict == Verdict::Taken && !host.bounds_each_write;
+        if let Some(why) =
+            host.state.as_ref().filter(|_| is_judged).and_then(|it| it.outgrows(state))
+        {
+            verdict = Verdict::Failed(Failure::BadCall, why);
         }
         match host.state {
             Some(changed) if verdict == Verdict::Taken => *state = changed,

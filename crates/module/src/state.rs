@@ -90,6 +90,10 @@ pub(crate) fn is_field_name(name: &str) -> bool {
     !name.is_empty() && !name.contains('\0')
 }
 
+fn full() -> String {
+    format!("the state is full, at {MAX_ENTRIES} entries or {} MiB", MAX_STATE_BYTES >> 20)
+}
+
 impl State {
     /// A state with nothing but these tables, all empty.
     pub fn with_tables(tables: &[String]) -> Self {
@@ -211,6 +215,23 @@ impl State {
     /// Writes an entry, whose value is JSON. The empty value makes a field a table, and so does its first row.
     /// JSON in place of a table removes its rows.
     pub fn put(&mut self, field: &str, row: Option<&str>, value: &[u8]) -> Result<(), Unwritable> {
+        self.write(field, row, value, true)
+    }
+
+    /// Why a rule may not leave this state, if it has added to something that is over its limit.
+    pub(crate) fn outgrows(&self, before: &State) -> Option<String> {
+        let is_too_large = self.0.len() > before.0.len().max(MAX_ENTRIES)
+            || self.0.bytes() > before.0.bytes().max(MAX_STATE_BYTES);
+        is_too_large.then(full)
+    }
+
+    pub(crate) fn write(
+        &mut self,
+        field: &str,
+        row: Option<&str>,
+        value: &[u8],
+        is_bounded: bool,
+    ) -> Result<(), Unwritable> {
         let refuse = |why: &str| {
             let name: String = [field].into_iter().chain(row).collect::<Vec<_>>().join(".");
             Err(Unwritable(format!("{name:.80} cannot be stored: {why}")))
@@ -230,9 +251,9 @@ impl State {
         }
         let is_near_full = self.0.len() + 2 > MAX_ENTRIES
             || self.0.bytes() + (2 * key.len() + value.len()) as u64 > MAX_STATE_BYTES;
-        if is_near_full && self.0.get(&key).is_none_or(|old| old.len() < value.len()) {
-            let mib = MAX_STATE_BYTES >> 20;
-            return refuse(&format!("the state is full, at {MAX_ENTRIES} entries or {mib} MiB"));
+        if is_bounded && is_near_full && self.0.get(&key).is_none_or(|old| old.len() < value.len())
+        {
+            return refuse(&full());
         }
         match (row, self.0.get(field.as_bytes())) {
             (Some(_), None) => self.0.put(field.as_bytes(), &[]),

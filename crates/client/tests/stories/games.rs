@@ -9,7 +9,7 @@ use murmuration_client::Start;
 use murmuration_game::shell::ClientSession;
 use murmuration_game::{Module, ModuleId, Replay};
 
-use crate::town::{Town, identity, ore};
+use crate::town::{Town, identity, ore, owner};
 
 /// With no topics, and with one. A timer counts the seconds, and a move changes the count.
 static MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
@@ -96,6 +96,19 @@ impl Page {
         })
     }
 
+    /// Publishes the owner's rescue by the same module, from a position.
+    fn rescue(&mut self, base: u64) {
+        let town = &mut self.town;
+        let mut items = town.players[1].items.iter().map(|it| &it.1);
+        let time_ms = items.find(|it| it.place.position.0 == base).unwrap().time.as_millis() as u64;
+        let terms = (1_u64, town.world.module().unwrap(), Some((base, time_ms, None::<u8>, true)));
+        let statement = ("murmuration activate module", town.world.id(), terms);
+        let signature = owner().sign(&postcard::to_stdvec(&statement).unwrap());
+        let envelope = (*b"\xfe\x01\0\0\0\x01", u32::MAX - 1, signature, terms, signature);
+        let post = Post { topic: ore(), payload: postcard::to_stdvec(&envelope).unwrap().into() };
+        town.houses[0].peer.publish(town.now, post, None, false).unwrap();
+    }
+
     /// It computes its state again, still differs, and keeps what it had.
     fn assert_is_stuck(&mut self) {
         let read = |it: &mut Self| {
@@ -120,6 +133,16 @@ fn a_page_that_agrees_plays_on_and_one_that_differs_is_told_and_keeps_its_state(
         assert!(page.seal(position + 3500, forged.into()));
         page.assert_is_stuck();
     }
+}
+
+#[test]
+fn a_page_that_a_rescue_has_cured_is_told_of_the_next_desync() {
+    let mut page = Page::open(false);
+    assert!(page.seal(2000, "other".into()));
+    page.rescue(2000);
+    assert!((0..200).any(|_| page.second().contains(r#""is_ready":true"#)));
+    let position = page.town.houses[0].peer.status(page.town.now).position;
+    assert!(page.seal(position.0, "yet another".into()));
 }
 
 #[test]

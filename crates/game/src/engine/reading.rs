@@ -153,7 +153,7 @@ impl Engine {
         let only = self.topic.clone().filter(|_| self.manner.has_one_topic);
         match (Game::begin(stage!(self), module, native.as_ref(), only.as_ref())?, rescue) {
             (Ok(mut game), _) => {
-                rescue.iter().for_each(|it| game.note_rescue(it.terms.serial, it.position));
+                rescue.iter().for_each(|it| it.note_beginning(&mut game, &self.desk.player.world));
                 self.held = Held::Game(game);
             }
             (Err(why), Some(rescue)) if !rescue.has_failed => self.refuse(rescue.terms.serial, why),

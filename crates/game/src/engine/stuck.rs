@@ -7,10 +7,11 @@
 //!
 //! An agreed snapshot further on may spare a game the rules that it lacks, and spare a rescue the moves that it covers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::Position;
+use murmuration_chain::types::{Position, World};
 use murmuration_client::Delivery;
 use murmuration_module::ModuleId;
 
@@ -67,6 +68,16 @@ pub(crate) struct Rescue {
 }
 
 impl Rescue {
+    /// The game has just been begun at the base, by this rescue's module or else by the founding's.
+    pub fn note_beginning(self, game: &mut Game, world: &World) {
+        game.note_rescue(self.terms.serial, self.position);
+        for replica in game.replicas.iter_mut().filter(|it| world.module() != Some(it.head.module))
+        {
+            // Nothing was put off before a world had a module, and the founding's may have been of any ABI.
+            Arc::make_mut(replica).begin_replay(self.terms.serial, world.module().is_none());
+        }
+    }
+
     /// The game must be at the base.
     pub fn apply(self, game: &mut Game, stage: &mut Stage) -> Result<(), Halt> {
         game.clock.time_ms = self.base.time_ms;
@@ -116,7 +127,7 @@ impl Engine {
         });
     }
 
-    /// The position of a rescue whose base the game is too stuck to reach. Only the world's snapshot can then help.
+    /// The position after the base of a rescue, if the game is too stuck to reach that. Only the world's snapshot can then help.
     fn unreachable_rescue(&self, cause: Cause) -> Option<Position> {
         let is_ahead = |it: &&Rescue| !it.has_failed && self.place.position < it.base.position;
         let rescue = self.rescues.last().filter(is_ahead)?;
@@ -124,7 +135,7 @@ impl Engine {
             matches!(&self.held, Held::Game(game) if game.activation() >= rescue.terms.serial);
         let is_hopeless =
             !matches!(cause, Cause::Differs(_)) && cause != Cause::Lacks(rescue.terms.module());
-        (is_hopeless && !is_taken).then_some(rescue.position)
+        (is_hopeless && !is_taken).then_some(rescue.base.position + 1)
     }
 
     /// Reads one item ahead, unless the module has come.
@@ -202,11 +213,9 @@ impl Engine {
         let is_here = matches!(self.held, Held::Origin(_))
             && (self.place.position, native) == (base.position, base.native);
         if base.native.is_some() && !is_here && matches!(self.held, Held::Origin(_)) {
-            // Whoever has that snapshot takes one of the module's, at the activation.
-            return self.fetch(
-                link,
-                if self.place.position < base.position { base.position } else { position },
-            );
+            // Whoever has that snapshot takes one of the module's at the activation's first event, which may be in
+            // another topic than this one.
+            return self.fetch(link, base.position.max(self.place.position + 1));
         }
         let has_moves = matches!(&self.mode, Mode::Stuck(it) if it.has_moves);
         self.rescues.retain(|it| it.base.position < base.position);

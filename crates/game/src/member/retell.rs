@@ -44,12 +44,18 @@ impl Retelling {
             let place = snapshot.as_ref().map(Snapshot::bookmark).unwrap_or_default();
             let mut replay = self.replay(snapshot).filter(|_| place.position == start)?;
             if self.rescued_at > start {
-                self.read(place, |item| Some(replay.foresee(item)))?;
+                self.read(place, |item| {
+                    replay.foresee(item);
+                    Some(())
+                })?;
             }
             replay.open().ok()?;
             let mut gathered = begin(replay.view().start_of(&News::Loaded(start)));
             self.read(place, |item| {
-                Some(replay.apply(item).ok()?.into_iter().for_each(|it| add(&mut gathered, it)))
+                replay
+                    .apply(item)
+                    .ok()
+                    .map(|news| news.into_iter().for_each(|it| add(&mut gathered, it)))
             })?;
             (replay.view().cursor() == self.cursor).then_some(gathered)
         })

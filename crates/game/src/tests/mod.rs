@@ -6,7 +6,9 @@ mod chronicles;
 mod contexts;
 mod draws;
 mod faults;
+mod limits;
 mod patches;
+mod rescues;
 mod sim;
 mod topics;
 

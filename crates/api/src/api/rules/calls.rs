@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use murmuration::{
     Coded, ErrorCode, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
 };
-use murmuration_game::{Activation, Cursor, Field, GameError, Outcome, View, Wait};
+use murmuration_game::{Activation, Cursor, Field, GameError, Outcome, View, Wait, try_again};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
@@ -183,6 +183,7 @@ pub(in crate::api) async fn play(
     api.recall(key, after);
     let (post, seen) = (Post { topic, payload: json }, api.game.board.borrow().passed);
     let mut accepted = api.publish(&caller, post.clone(), key, is_key_new)?.await?;
+    let again = Post { payload: try_again(&post.payload, Position(accepted.position)), ..post };
     for _ in 0..MOST_RETRIES {
         let position = Position(accepted.position);
         if !api.outcome_of(&accepted).await?.is_put_off() {
@@ -196,7 +197,7 @@ pub(in crate::api) async fn play(
         let next = hex::encode(next);
         let key = key.and(Some(next.as_bytes()));
         api.recall(key, Some(position.0));
-        accepted = api.publish(&caller, post.clone(), key, false)?.await?;
+        accepted = api.publish(&caller, again.clone(), key, false)?.await?;
     }
     Ok(turn(api.outcome_of(&accepted).await?, Position(accepted.position), Some(accepted.id)))
 }
