@@ -68,6 +68,8 @@ static class Sessions
             bob = new Session(new Peer(new PeerOptions { DataDir = "bob", Listen = "127.0.0.1:0", Ticket = ann.Peer.Ticket }));
             Until(() => bob.Update() != null && bob.IsReady);
             // A frame predicts only so many of the moves that the last session left waiting.
+            var first = Paid(bob.Predicted, bob.Account);
+            Check(first.SequenceEqual(Enumerable.Range(0, first.Length)) && (first.Length == coins || first.Length > Paid(bob.State, bob.Account).Length), "waiting moves show at once");
             Until(() => bob.Update() != null && Paid(bob.Predicted, bob.Account).Length == coins);
             while (coins < 100 * (life + 1))
             {
