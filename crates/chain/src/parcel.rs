@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::change::{Change, Slot};
 use crate::types::codec::{Reader, pack, prefix, put_number, unpack};
 use crate::types::{
-    Hash, Identity, MAX_DATAGRAM_BYTES, Malformed, PeerId, Round, Signature, all_signed,
+    Hash, Identity, LedgerVersion, MAX_DATAGRAM_BYTES, Malformed, PeerId, Round, Signature,
+    all_signed,
 };
 use crate::vote::Digest;
 
@@ -306,7 +307,13 @@ impl Parcel {
         })
     }
 
-    /// The same, without decoding the changes, of which a liar can pack hundreds into one parcel.
+    /// Its items as ledger version 3 reads them. Rules that go by an item's place or by their number use these, so that
+    /// a later kind of change cannot alter what an earlier round did.
+    pub(crate) fn placed_items(&self) -> impl Iterator<Item = Item<'_>> {
+        self.items().filter(|it| !matches!(it, Item::Change(it) if it.since() > LedgerVersion::V3))
+    }
+
+    /// All its items, without decoding the changes, of which a liar can pack hundreds into one parcel.
     #[doc(hidden)]
     pub fn events(&self) -> impl Iterator<Item = Item<'_, ()>> {
         let mut input = self.contents();

@@ -157,7 +157,7 @@ impl TryFrom<Bytes> for Countersigned {
     type Error = &'static str;
     fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {
         let unnamed = Parcel::parse(PeerId([0; 32]), bytes).map_err(|_| "not a parcel")?;
-        match <[Item; 2]>::try_from(Vec::from_iter(unnamed.items())) {
+        match <[Item; 2]>::try_from(Vec::from_iter(unnamed.placed_items())) {
             Ok(
                 [Item::Change(Change::Recovery(terms)), Item::Change(Change::Join(application))],
             ) if unnamed.header.name.slot == OWNER => {

@@ -87,7 +87,7 @@ impl Tempo {
 
 /// The end that a parcel names for its round.
 pub fn end_in(parcel: &Parcel) -> Option<End> {
-    match parcel.items().next()? {
+    match parcel.placed_items().next()? {
         Item::Change(Change::End(end)) if parcel.header.name.is_ordinary() => Some(end),
         _ => None,
     }

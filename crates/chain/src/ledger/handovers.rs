@@ -66,7 +66,7 @@ impl Ledger {
         let (rules, trusteeship) = ((&self.world, scheme), Arc::make_mut(&mut self.trusteeship));
         if let Some(author) = self.roster.member(parcel.header.name.slot)
             && trusteeship.on_endorsement(rules, author, endorsement)
-            && parcel.items().count() == 1
+            && parcel.placed_items().count() == 1
         {
             work.trustees_bytes += parcel.bytes.len() as u64;
         }
