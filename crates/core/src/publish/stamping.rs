@@ -436,12 +436,14 @@ impl Publishing {
         let may_name_end = self.publisher.may_name_end();
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
         let voter = tenders::voter(cx, replica);
-        let (fits, placed) =
-            (voter.is_some() && self.publisher.fits(TENDER_ROOM), self.bidder.last_placed());
+        let (keeps_missing, placed) =
+            (self.bidder.keeps_missing(cx.net.now), self.bidder.last_placed());
+        let fits = voter.is_some() && !keeps_missing && self.publisher.fits(TENDER_ROOM);
         if let Some(voter) = voter.filter(|_| !fits) {
             self.bidder.ask_for_patience(cx, spread, voter);
         }
-        let is_plain = voter.is_none() || self.bidder.has_patient_voter(cx.net.now);
+        let is_plain =
+            voter.is_none() || keeps_missing || self.bidder.has_patient_voter(cx.net.now);
         let tender_to = match placed {
             Some(round) if is_plain => {
                 self.publisher.stamp_from(round);

@@ -7,12 +7,16 @@
 //! number, so the ledger counts at most one, whatever the voter does.
 //!
 //! What does not fit a tender is signed for one round, once the voter has promised to wait for such *plain* parcels.
-//! While that promise lasts, all guests publish as they would among several voters.
+//! While that promise lasts, all guests publish as they would among several voters. A guest whose tenders keep missing
+//! signs plain parcels for a while, since those also go by other ways.
+//!
+//! A tender whose rounds all pass without it is late, and its last version stands for it in every peer's gap.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::change::Slot;
+use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, Parcel, ParcelId};
 use crate::context::Context;
 use crate::council::round::OpenRound;
@@ -32,6 +36,9 @@ const MARGIN: Duration = Duration::from_millis(5);
 const TRAVEL_PERIODS: u8 = 2;
 /// How many of one guest's tenders may wait for an earlier one.
 const MOST_WAITING: usize = 32;
+/// A guest turns to plain parcels after so many misses in a row. Its time with those doubles with each further miss, this often.
+const BORNE_MISSES: u32 = 2;
+const MOST_DOUBLINGS: u32 = 5;
 
 /// A guest's part.
 #[derive(Default)]
@@ -42,13 +49,19 @@ pub(crate) struct Bidder {
     /// The voter waits for the plain parcels that are signed before this, and may be asked again from then.
     patient_until: Time,
     next_request: Time,
+    /// How often tenders have missed since one was placed, and the last round of the latest. Those behind it miss with it.
+    misses: u32,
+    missed_through: Round,
+    /// It signs no tender before this.
+    plain_until: Time,
 }
 
 struct Sent {
     header: Header,
     tender: Tender,
     is_repeated: bool,
-    due: Time,
+    /// When to send it again, unless its voter is out of reach.
+    due: Option<Time>,
 }
 
 /// The link to the lone voter, if this peer is its guest.
@@ -65,6 +78,11 @@ fn parcels_of(open: &OpenRound, slot: Slot) -> impl Iterator<Item = Header> {
     headers.filter(move |it| it.name.slot == slot && it.name.is_ordinary())
 }
 
+/// By how much a parcel's sequence number is past the next that the ledger will count.
+fn ahead(ledger: &Ledger, header: &Header) -> i16 {
+    header.sequence.wrapping_sub(ledger.account(header.name.slot).sequence).cast_signed()
+}
+
 impl Bidder {
     /// Sends the `versions` of a parcel, which are for one round after another.
     pub fn tender(
@@ -77,37 +95,59 @@ impl Bidder {
         let later = later.iter().map(|it| (it.header.name.index, it.signature())).collect();
         let tender = Tender { parcel: first.bytes.clone(), later };
         spread.send_surely(&mut cx.net, voter, Message::Tender(tender.clone()));
-        let due = answer_time(cx, voter);
+        let due = Some(answer_time(cx, voter));
         self.open.push(Sent { header: first.header, tender, is_repeated: false, due });
     }
 
-    /// Sends again the tenders that the voter should have placed by now.
-    pub fn repeat(&mut self, cx: &mut Context, replica: &Replica, spread: &mut Spread) {
+    /// Sends again the tenders that the voter should have placed by now, and tells everyone of those that are late.
+    pub fn repeat(&mut self, cx: &mut Context, replica: &mut Replica, spread: &mut Spread) {
         let voter = voter(cx, replica);
-        self.open.retain_mut(|sent| {
-            let Header { name: ParcelId { slot, .. }, sequence, .. } = sent.header;
-            let mut pooled = replica.window().touched().flat_map(|it| parcels_of(it, slot));
-            let placed = pooled.find(|it| it.sequence == sequence);
+        for mut sent in std::mem::take(&mut self.open) {
+            let Header { name: ParcelId { slot, .. }, sequence, round, .. } = sent.header;
+            let last = last_round(&sent.tender, sent.header);
+            let pooled = replica.window().touched().flat_map(|it| parcels_of(it, slot));
+            let placed = pooled.filter(|it| it.round <= last).find(|it| it.sequence == sequence);
             self.last_placed = placed.map_or(self.last_placed, |it| it.round.max(self.last_placed));
-            let is_placed = placed.is_some()
-                || sequence.wrapping_sub(replica.ledger().account(slot).sequence).cast_signed() < 0;
-            let is_over = replica.ledger().head >= sent.header.round + (TENDERED - 1);
-            let Some(voter) = voter.filter(|_| !is_placed && !is_over) else {
-                return false;
-            };
-            if sent.due <= cx.net.now {
-                spread.send_surely(&mut cx.net, voter, Message::Tender(sent.tender.clone()));
-                (sent.is_repeated, sent.due) = (true, answer_time(cx, voter));
+            if placed.is_some() || ahead(replica.ledger(), &sent.header) < 0 {
+                self.misses = 0;
+            } else if replica.ledger().head >= last {
+                self.note_miss(cx, round, last);
+                if let Some(bytes) = version(&sent.tender, sent.header, last) {
+                    spread.publish_late(cx, replica, &bytes);
+                }
+            } else {
+                sent.due = voter.and(sent.due);
+                if let Some(voter) = voter.filter(|_| sent.due.is_some_and(|it| it <= cx.net.now)) {
+                    spread.send_surely(&mut cx.net, voter, Message::Tender(sent.tender.clone()));
+                    (sent.is_repeated, sent.due) = (true, Some(answer_time(cx, voter)));
+                }
+                sent.due.into_iter().for_each(|due| cx.ticks.by(due));
+                self.open.push(sent);
             }
-            cx.ticks.by(sent.due);
-            true
-        });
+        }
+    }
+
+    fn note_miss(&mut self, cx: &Context, first: Round, last: Round) {
+        self.misses += u32::from(first > std::mem::replace(&mut self.missed_through, last));
+        if let Some(more) = self.misses.checked_sub(BORNE_MISSES) {
+            let span = cx.net.duration(timeouts::PLAIN_AFTER_MISSES);
+            self.plain_until = cx.net.now + span * (1 << more.min(MOST_DOUBLINGS));
+        }
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = &Sent> {
+        self.open.iter().filter(|it| it.due.is_some())
     }
 
     /// Whether a tender is overdue. If that is lost, no call is signed again until the rounds of all those behind it
     /// have passed, so no more should follow.
     pub fn is_unanswered(&self) -> bool {
-        self.open.iter().any(|it| it.is_repeated)
+        self.awaited().any(|it| it.is_repeated)
+    }
+
+    /// Whether its tenders have lately kept missing.
+    pub fn keeps_missing(&self, now: Time) -> bool {
+        now < self.plain_until
     }
 
     /// Whether the voter has promised to wait for plain parcels. They then take a path less than tenders.
@@ -118,7 +158,7 @@ impl Bidder {
     /// The last round in which the voter has put a tender, unless it has yet to place one. A plain parcel for an earlier
     /// round would be void.
     pub fn last_placed(&self) -> Option<Round> {
-        self.open.is_empty().then_some(self.last_placed)
+        self.awaited().next().is_none().then_some(self.last_placed)
     }
 
     /// Asks the voter to wait for plain parcels, unless it has lately promised that.
@@ -198,34 +238,40 @@ impl Placer {
         }
     }
 
-    /// Places the tenders whose turn has come, and forgets those whose turn or whose rounds have passed.
+    /// Places the tenders whose turn has come, forgets those whose turn has passed, and reports those that are late.
     pub fn place(&mut self, cx: &mut Context, replica: &mut Replica, spread: &mut Spread) {
         let mut waiting = std::mem::take(&mut self.waiting);
-        let ahead = |it: &Header| {
-            it.sequence.wrapping_sub(replica.ledger().account(it.name.slot).sequence).cast_signed()
-        };
-        waiting.sort_by_key(|it| ahead(&it.1));
+        waiting.sort_by_key(|it| ahead(replica.ledger(), &it.1));
         for (from, header, tender) in waiting {
             let (sequence, earliest) = next_turn(replica, header.name.slot);
             let is_unvoted = |&round: &Round| {
                 let seat = replica.window().open(round).and_then(|it| it.seat.as_ref());
                 round >= earliest && seat.is_some_and(|it| !it.has_begun())
             };
-            let mut rounds = (0..=tender.later.len() as u64).map(|later| header.round + later);
-            let Some(round) = rounds.find(is_unvoted) else { continue };
-            match header.sequence.wrapping_sub(sequence).cast_signed() {
-                ..0 => {}
-                0 if let Some(bytes) = version(&tender, header, round) => {
+            let last = last_round(&tender, header);
+            let round = (header.round.0..=last.0).map(Round).find(is_unvoted);
+            match (header.sequence.wrapping_sub(sequence).cast_signed(), round) {
+                (..0, _) => {}
+                _ if replica.ledger().head >= last => {
+                    if let Some(bytes) = version(&tender, header, last) {
+                        spread.on_ball(cx, replica, (from, None), (0, &bytes), &[]);
+                    }
+                }
+                (0, Some(round)) if let Some(bytes) = version(&tender, header, round) => {
                     if spread.place(cx, replica, from, &bytes) {
                         replica.note_hasty_parcel(cx, round);
                         self.promise(cx, replica, spread);
                     }
                 }
-                0 => cx.net.counters.dropped_malformed += 1,
-                1.. => self.waiting.push((from, header, tender)),
+                (0, Some(_)) => cx.net.counters.dropped_malformed += 1,
+                _ => self.waiting.push((from, header, tender)),
             }
         }
     }
+}
+
+fn last_round(tender: &Tender, first: Header) -> Round {
+    first.round + tender.later.len() as u64
 }
 
 /// The sequence number that a publisher's next parcel needs, and the first round in which that could count.

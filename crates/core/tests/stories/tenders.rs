@@ -1,10 +1,11 @@
 //! A lone voter and its guests, whose small parcels it puts in rounds of its choice.
 
 use std::collections::BTreeSet;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId};
-use murmuration_core::{KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Ticket};
+use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Tender};
+use murmuration_core::{Gap, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Ticket};
 
 use crate::forgery::tell;
 use crate::namings::{hosted_with, name};
@@ -102,6 +103,94 @@ fn a_guest_that_is_cut_off_for_a_moment_has_its_answers_soon_after() {
     }
 }
 
+fn is_tender(frame: &Frame) -> bool {
+    matches!(frame, Frame::Message(Message::Tender(_)))
+}
+
+/// Keeps every tender from the voter, and gives them to the story.
+fn withhold_tenders(village: &mut Village) -> Receiver<Tender> {
+    let (sender, tenders) = std::sync::mpsc::channel();
+    village.forger = Some(Box::new(move |_, _, frame| {
+        if let Frame::Message(Message::Tender(tender)) = frame {
+            _ = sender.send(tender.clone());
+            *frame = Frame::Message(Message::CallRoll);
+        }
+    }));
+    tenders
+}
+
+/// After the longer delay, only the log has its rounds.
+#[test]
+fn a_late_tender_has_one_gap_at_every_peer_and_at_the_voter_even_if_its_guest_is_gone() {
+    for (seconds, guest_dies) in [(0.0, false), (20.0, false), (2.0, true), (20.0, true)] {
+        let mut village = hosted(3);
+        let tenders = withhold_tenders(&mut village);
+        village.publish(1, "move").unwrap();
+        village.run(0.01);
+        let tender = tenders.try_recv().unwrap();
+        let last = Header::peek(&tender.parcel).unwrap().round + tender.later.len() as u64;
+        if guest_dies {
+            village.kill(1);
+        }
+        while status(&mut village, 0).round < last {
+            village.publish(0, "tick").unwrap();
+            village.run(0.01);
+        }
+        village.forger = None;
+        village.run(seconds / 10.0);
+        for _ in 0..seconds as usize * 5 {
+            village.publish(0, "tick").unwrap();
+            village.run(0.02);
+        }
+        tell(&mut village, 1, 0, &Frame::Message(Message::Tender(tender)));
+        village.run(2.0);
+        for index in 0..if guest_dies { 1 } else { 3 } {
+            let gaps = &village.houses[index].gaps;
+            assert!(
+                matches!(gaps[..], [Gap::Late { count: 1, .. }]),
+                "{seconds}, {index}: {gaps:?}"
+            );
+            let moves = village.story(index).iter().filter(|it| *it == "move").count();
+            assert_eq!(moves, usize::from(!guest_dies));
+        }
+    }
+}
+
+#[test]
+fn a_copy_of_a_tender_that_counted_is_not_late() {
+    let mut village = hosted(2);
+    let tenders = withhold_tenders(&mut village);
+    village.publish(1, "move").unwrap();
+    village.run(0.01);
+    village.forger = None;
+    village.run(3.0);
+    tell(&mut village, 1, 0, &Frame::Message(Message::Tender(tenders.try_recv().unwrap())));
+    village.run(2.0);
+    assert_eq!(village.story(0), ["move"]);
+    assert_nothing_was_late(&mut village);
+}
+
+#[test]
+fn a_guest_whose_tenders_never_arrive_signs_plain_parcels_and_later_tries_again() {
+    let mut village = hosted(3);
+    village.houses[1].expired = Some(Vec::new());
+    village.censor = Some(Box::new(|_, _, it| Frame::parse(it).flatten().any(|it| is_tender(&it))));
+    let mut call = |_| {
+        village.run(0.5);
+        village.publish(1, "move").unwrap()
+    };
+    let tickets = Vec::from_iter((0..60).map(&mut call));
+    village.run(3.0);
+    let is_accepted = |it: &&Ticket| village.houses[1].answers.get(it).is_some_and(Option::is_some);
+    let accepted = tickets.iter().filter(is_accepted).count();
+    assert!(accepted >= 50, "{accepted}");
+    assert_eq!(village.story(0).len(), accepted);
+
+    village.censor = None;
+    village.run(45.0);
+    assert!(answer_ms(&mut village, 1, vec![b'x']) <= 48);
+}
+
 /// Its prevote is signed before its sync, so no signature of its may leave until the precommit is on its disk.
 #[test]
 fn a_voter_whose_disk_hangs_shows_no_vote_and_goes_on_after_a_power_cut() {
@@ -140,13 +229,7 @@ fn a_voter_whose_disk_hangs_shows_no_vote_and_goes_on_after_a_power_cut() {
 fn a_voter_that_places_every_version_of_a_tender_has_one_counted_and_the_next_call_follows_it() {
     for skipped in 0..7 {
         let mut village = hosted(3);
-        let (sender, tenders) = std::sync::mpsc::channel();
-        village.forger = Some(Box::new(move |_, _, frame| {
-            if let Frame::Message(Message::Tender(tender)) = frame {
-                _ = sender.send(tender.clone());
-                *frame = Frame::Message(Message::CallRoll);
-            }
-        }));
+        let tenders = withhold_tenders(&mut village);
         let first = village.publish(1, "first").unwrap();
         village.run(0.005);
         village.forger = None;

@@ -18,6 +18,7 @@ use crate::replica::Replica;
 use crate::store::record::{NoteKind, Record};
 use crate::timeouts;
 use crate::types::{Gap, Hash, PeerId, Round, Ticket, Time};
+use crate::wire::Frame;
 
 /// A log is not trimmed while the head stands still, so further late events are counted until it moves.
 const LATE_REPORTS_PER_HEAD: u32 = 256;
@@ -140,6 +141,15 @@ impl Spread {
             self.late.count += parcel.event_count();
         } else {
             cx.rate_limits.forgeries.covers(cx.net.now, from, FORGERY_COST);
+        }
+    }
+
+    /// Counts a late parcel of this peer's that no pool has had, and shows it to every neighbour.
+    pub fn publish_late(&mut self, cx: &mut Context, replica: &mut Replica, bytes: &[u8]) {
+        self.on_ball(cx, replica, (cx.me, None), (0, bytes), &[]);
+        let net = &mut cx.net;
+        for id in Vec::from_iter(net.neighbours.iter().copied().filter(|&id| net[id].alive)) {
+            net.post(id, &Frame::Ball(0, bytes));
         }
     }
 
