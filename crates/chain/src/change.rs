@@ -12,8 +12,8 @@ use crate::types::{
     VoteSignature, World,
 };
 
-/// How long a signed application can be used. A peer asks to leave only a window after its join or return, and
-/// leaving takes another. So it has expired before its peer can be off the roster again, and have erased its vote key.
+/// How long a signed application can be used. A peer asks to leave only once its application will have expired
+/// before it is off the roster again, and has erased its vote key. After a join, that takes no wait.
 pub const APPLICATION_ROUNDS: u64 = 2 * WINDOW;
 /// A recovery has a bit for each of this many slots, which fills its parcel. Survivors in higher slots
 /// join again by themselves.

@@ -70,6 +70,53 @@ fn a_player_that_left_or_was_evicted_is_back_in_under_half_a_window_and_gets_its
     }
 }
 
+/// Two friends, of whom the second has just come back and is live. The pause moves that against the terms.
+fn reunited(pause: f64) -> Village {
+    let mut village = Village::of(2);
+    village.see_off(1, false);
+    village.run(pause);
+    village.time_to_live(1);
+    village
+}
+
+const PAUSES: [f64; 4] = [4.0, 4.8, 5.6, 6.4];
+
+#[test]
+fn a_friend_that_comes_back_has_its_seat_as_soon_after_it_is_live_as_a_newcomer() {
+    for pause in PAUSES {
+        let mut village = reunited(pause);
+        village.run(7.0);
+        assert!(village.with(1, |peer, now| peer.status(now).council.seated), "{pause}");
+    }
+}
+
+#[test]
+fn the_last_friend_out_reopens_the_world_although_one_had_only_just_come_back() {
+    for (pause, first) in PAUSES.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (mut village, last) = (reunited(pause), 1 - first);
+        assert!(village.accepts(1, "back"));
+        village.with(first, |peer, now| peer.leave(now));
+        village.run(2.0);
+        village.with(last, |peer, now| peer.leave(now));
+        village.run(8.0);
+        assert!(village.houses.iter().all(|it| it.left), "{pause}, {first}");
+        assert!(village.houses[first].off_roster, "{pause}, {first}");
+        village.start(last, last);
+        village.settle();
+        assert!(village.accepts(last, "tonight"), "{pause}, {first}");
+    }
+}
+
+#[test]
+fn one_that_quits_as_soon_as_it_is_back_erases_its_vote_key() {
+    for pause in PAUSES {
+        let mut village = reunited(pause);
+        village.with(1, |peer, now| peer.leave(now));
+        village.run(8.0);
+        assert!(village.houses[1].left && village.houses[1].off_roster, "{pause}");
+    }
+}
+
 #[test]
 fn a_sponsor_that_makes_a_join_of_a_return_only_delays_it() {
     let mut village = Village::of(4);

@@ -133,11 +133,11 @@ impl Membership {
         if live {
             changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
         }
-        // One that has just returned is live before its fence.
-        if (live || cause == Cause::Rejoining) && fence.is_passed(ledger.head) {
+        // One that has just returned may say `Ready` before its fence, since a first seat is over a window away.
+        if (live || cause == Cause::Rejoining) && fence.may_publish(ledger.head) {
             changes.extend(self.own_change(
                 net,
-                ledger,
+                (ledger, fence),
                 certificate,
                 cx.claimed.unwrap_or(cx.newest),
             ));
