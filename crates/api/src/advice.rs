@@ -31,7 +31,7 @@ pub fn remedy(code: ErrorCode) -> Option<&'static str> {
         ErrorCode::AlreadyFounded => Some(
             "pass --join CONTACT in place of --found, or run `murmuration join TICKET` or `murmuration world new`",
         ),
-        ErrorCode::LogDamaged | ErrorCode::LogVersion => {
+        ErrorCode::LogDamaged => {
             Some("to join, use `run --join CONTACT`, or `murmuration join TICKET` with this --data")
         }
         ErrorCode::AddressInUse => Some("use --listen"),

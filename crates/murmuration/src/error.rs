@@ -66,6 +66,7 @@ pub enum LogError {
     /// world may have no quorum without its seat.
     #[error(
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
+         first copy the data directory, which may hold the world's only history; if a running peer has that history, \
          move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through; \
          if no other peer has the history, move away only this segment and the later ones, which loses what they hold, and trust the folder for one start; \
          if that leaves no checkpoint, as with the first segment, keep a copy of this one and cut the file off at that byte instead"
@@ -99,7 +100,7 @@ pub enum LogError {
     #[error(
         "nothing shows that segment {segment} of the log, which has format 7, is of the same run as the earlier ones; \
          if no files of another backup were ever copied into this folder, trust it for one start; \
-         otherwise move the earlier segments away"
+         otherwise copy the data directory, and then move the earlier segments away"
     )]
     Unlinked {
         /// The segment's number, which is also its file name.
@@ -119,7 +120,7 @@ pub enum LogError {
     /// The log was written with another key, and holds that peer's votes and idempotency keys.
     #[error(
         "segment {segment} is of another peer's log; put back the `identity` that it was written with, \
-         or move the `log` folder out of the data directory and start the peer with a contact to join through"
+         or, if a running peer has this history, move the `log` folder out of the data directory and start the peer with a contact to join through"
     )]
     OtherPeer {
         /// The segment's number, which is also its file name.
@@ -436,6 +437,7 @@ impl Coded for StartError {
             Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
             Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
             Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
+            Self::Recover(RecoverError::ReplaysDifferently(_)) => ErrorCode::LogVersion,
             Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
             Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
             Self::BadPublicName(_) => ErrorCode::BadRequest,

@@ -248,12 +248,8 @@ fn one_whose_game_was_told_the_time_of_those_rounds_waits_for_its_player() {
 fn so_does_one_that_sealed_a_ban_in_those_rounds_and_it_names_the_ban() {
     let world = World::new();
     let cheat = world.succeeds("id --data cheat");
-    let [_a, b] = return_past_a_recovery(&world, |b| {
+    let [_a, b] = return_past_a_recovery(&world, |_| {
         world.orders(&format!("world ban --world world --data b --player {cheat}"));
-        // A ban is confirmed once it is sealed, and the status has the last round that is on this peer's disk.
-        let round = || b.status()["round"].as_u64().unwrap();
-        let before = round();
-        eventually("its log has the ban", || (round() > before + 64).then_some(()));
     });
     let log = eventually("it has judged those rounds", || {
         Some(fs::read_to_string(&b.log).unwrap()).filter(|it| it.contains("recovery has given up"))

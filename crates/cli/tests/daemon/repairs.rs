@@ -8,11 +8,8 @@ use crate::owner::{accepted, return_past_a_recovery, wait_for};
 /// A world with the stopped folder `b`, which needs a repair.
 fn with_an_overruled_folder() -> World {
     let world = World::with("--round-ms 20");
-    let [_a, mut b] = return_past_a_recovery(&world, |b| accepted(b, b"given up"));
+    let [_a, b] = return_past_a_recovery(&world, |b| accepted(b, b"given up"));
     wait_for(&b, "state", "diverged");
-    // The status shows the recovery before the log has it, so a kill could leave nothing to repair.
-    b.process.signal("TERM");
-    b.process.wait();
     world
 }
 

@@ -62,6 +62,14 @@ impl Log {
         }
     }
 
+    pub fn appended(&self) -> LogIndex {
+        self.appended
+    }
+
+    pub fn has_synced(&self, index: LogIndex) -> bool {
+        index <= self.synced
+    }
+
     pub fn is_synced(&self) -> bool {
         self.synced == self.appended
     }

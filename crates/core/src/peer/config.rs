@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use crate::chain::gate::Barred;
 use crate::sync::trust::Roots;
-use crate::types::{Cause, Identity, World};
+use crate::types::{Cause, Identity, Round, World};
 
 /// A peer's settings.
 #[derive(Clone)]
@@ -46,9 +46,18 @@ pub enum RecoverError {
     WrongWorld,
     /// The log's records contradict each other.
     #[error(
-        "the log is damaged ({0}); move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through"
+        "the log is damaged ({0}); first copy the data directory, which may hold the world's only history; if a running peer \
+         has that history, move the `log` folder out of the data directory, keep the rest, and start the peer with a contact \
+         to join through; otherwise restore a backup"
     )]
     Damaged(&'static str),
+    /// This round of the log is intact, and this release computes another result from it than the one that is stored.
+    #[error(
+        "round {} of the log is intact, but this program replays it to another result than the one that wrote it; leave \
+         the data directory as it is, since it may hold the world's only history, run the release that wrote it, and \
+         please report this", .0.0
+    )]
+    ReplaysDifferently(Round),
     /// A later release has written rounds of a version that this one does not know.
     #[error("{}", Cause::TooOld)]
     TooOld,

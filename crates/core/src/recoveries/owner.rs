@@ -8,7 +8,7 @@ use crate::chain::recovery::Rejected;
 use crate::context::Context;
 use crate::members::next_council::{self, is_able};
 use crate::timeouts;
-use crate::types::{Cause, Date, LedgerVersion, Revocation, Time};
+use crate::types::{Cause, Date, LedgerVersion, Revocation, Round, Time};
 
 const MAX_COMMANDS: usize = 64;
 /// How long the status tells of an application that was dated ahead.
@@ -24,6 +24,8 @@ pub(crate) struct OwnerTasks {
     /// One of the commands is held back, since the council that it would bring could not vote.
     is_waiting: bool,
     publish_at: Time,
+    /// The log must reach this round before a command is confirmed.
+    pub settled_by: Round,
     /// What this machine's wall clock says, if the driver has one.
     today: Option<Date>,
     /// When it last turned down an application that was dated ahead.
@@ -108,16 +110,27 @@ impl OwnerTasks {
         self.out.contains(ban) && !ledger.is_spent(ban)
     }
 
-    /// What to publish again until it is sealed: commands, and the date.
-    pub fn review(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Change> {
-        let mut open = std::mem::take(&mut self.commands);
-        open.retain(|(command, _)| match command {
+    fn is_open(&self, ledger: &Ledger, command: &Change) -> bool {
+        match command {
             Change::Revoke(it) if ledger.gate.has_revoked(it) => false,
             Change::Revoke(it) => ledger.check_ban(it).is_ok() || self.has_let_out(ledger, it),
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             Change::Name(naming) => ledger.check_naming(naming).is_ok(),
             _ => false,
-        });
+        }
+    }
+
+    /// Call this whenever the head has moved.
+    pub fn note_head(&mut self, ledger: &Ledger) {
+        if self.commands.iter().any(|it| !self.is_open(ledger, &it.0)) {
+            self.settled_by = ledger.head;
+        }
+    }
+
+    /// What to publish again until it is sealed: commands, and the date.
+    pub fn review(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Change> {
+        let mut open = std::mem::take(&mut self.commands);
+        open.retain(|(command, _)| self.is_open(ledger, command));
         self.out.retain(|ban| open.iter().any(|it| ban_in(&it.0) == Some(ban)));
         self.commands = open;
         if !self.commands.is_empty() && ledger.roster.has_few_voters() {

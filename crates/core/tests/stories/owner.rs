@@ -198,6 +198,40 @@ fn a_peer_that_sealed_only_empty_rounds_past_a_recovery_says_that_all_its_events
     assert_eq!((status.phase, status.stands_through), (Phase::Diverged, Some(status.position)));
 }
 
+#[test]
+fn a_status_says_diverged_only_once_the_log_has_the_recovery() {
+    let mut village = Village::of(3);
+    village.isolate(&[0]);
+    village.run(3.0);
+    (1..3).for_each(|index| village.cut_power(index));
+    village.cut.clear();
+    recover(&mut village, 0);
+    village.start(1, 0);
+    village.houses[1].is_frozen = true;
+    village.run(20.0);
+    assert!(village.with(1, |peer, _| peer.given_up()).is_some());
+    let status = village.with(1, |peer, now| peer.status(now));
+    assert_eq!((status.phase, status.stands_through), (Phase::Holding, None));
+    village.houses[1].is_frozen = false;
+    village.run(1.0);
+    assert_eq!(village.phase(1), Phase::Diverged);
+}
+
+#[test]
+fn a_ban_is_confirmed_only_once_the_peers_own_log_has_it() {
+    let mut village = Village::with_settings(3, |it| it.followers.extend([1, 2]));
+    let ban = Revocation::sign(&village.world, &identity(OWNER), identity(2).id(), Date(1));
+    let command = OwnerCommand::Revoke(ban);
+    village.with(1, |peer, now| peer.enact(now, &command)).unwrap();
+    village.houses[1].is_frozen = true;
+    village.run(1.0);
+    assert!(village.with(1, |peer, _| peer.gate().has_revoked(&ban)));
+    assert!(!village.with(1, |peer, _| peer.has_enacted(&command)));
+    village.houses[1].is_frozen = false;
+    village.run(0.5);
+    assert!(village.with(1, |peer, _| peer.has_enacted(&command)));
+}
+
 /// Which of a newcomer and so many `returning` lasting contacts get in, after a recovery that left out all three.
 fn who_joins_after_a_recovery(returning: usize, lose_logs: bool) -> Vec<bool> {
     let mut village = Village::of(4).listing(&[1, 2, 3]);

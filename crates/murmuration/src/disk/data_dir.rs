@@ -338,7 +338,8 @@ fn secret(data_dir: &Path) -> Result<[u8; 32], FileError> {
         let segments = segments.map_err(FileError::at(&log_dir))?.unwrap_or_default();
         if segments.iter().any(|&(_, bytes)| bytes > log::HEADER_BYTES as u64) {
             let problem = "it is missing, and the log is of no use to another key; restore it from a \
-                           backup, or move the `log` folder out of the data directory and join again";
+                           backup or, if a running peer has this history, move the `log` folder out of the \
+                           data directory and join again";
             return Err(FileError::Invalid { path, problem: problem.into() });
         }
         plant_secret(data_dir, &random())?;
