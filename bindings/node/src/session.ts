@@ -168,11 +168,11 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
 
   /**
    * Has the whole world play by the rules in a module, given its path and that of the owner's key. `rescue` is for a game
-   * that is stuck, and gives up all events since then.
+   * that is stuck, and gives up all events since then. `accept` names the harms that a refusal has listed, such as a dropped field.
    */
-  activate(ownerKey: string, module: string, { rescue }: { rescue?: boolean } = {}): Promise<Outcome> {
+  activate(ownerKey: string, module: string, { rescue, accept }: { rescue?: boolean; accept?: readonly string[] } = {}): Promise<Outcome> {
     if (typeof module !== "string") throw new TypeError("`activate` takes the path of the owner's key, and then that of the built rules");
-    return this.#post({ activate: { owner_key: ownerKey, module, rescue } });
+    return this.#post({ activate: { owner_key: ownerKey, module, rescue, accept } });
   }
 
   /** Resolves once the condition holds. It is tried now, and after each update. */

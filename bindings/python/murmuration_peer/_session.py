@@ -175,12 +175,15 @@ class Session:
         """Commits this player to a secret value in the open showdown of that name."""
         self._ask("call", {"commit": [name, value]})
 
-    def activate(self, owner_key: Path, module: Path, *, rescue: bool = False) -> Move:
+    def activate(
+        self, owner_key: Path, module: Path, *, rescue: bool = False, accept: list[str] | None = None
+    ) -> Move:
         """Has the whole world play by another module of rules, given the owner's key file.
 
         With `rescue`, a game that is stuck gives up all events since it stuck.
+        `accept` names the harms that a refusal has listed, such as a dropped field.
         """
-        patch = {"owner_key": owner_key, "module": module, "rescue": rescue}
+        patch = {"owner_key": owner_key, "module": module, "rescue": rescue, "accept": accept or []}
         return self._post({"activate": patch})
 
     def update(self) -> list[News]:

@@ -13,13 +13,14 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::client::legacy;
 use hyper_util::rt::TokioExecutor;
-use murmuration::{Bookmark, Bytes, NewRoots, OwnerCommand, OwnerKey, Post, Roll};
+use murmuration::{Bookmark, Bytes, NewRoots, OwnerCommand, OwnerKey, Post, Roll, World};
+use murmuration_game::{Activation, Mandate};
 use ring::digest::{SHA256, digest};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::messages::Results;
 use crate::messages::TicketReport;
+use crate::messages::{Drafted, Results};
 use crate::proof::{CHALLENGE, Connector, NONCE, OtherToken, Prover, SIGNED};
 use crate::server::dialable;
 use crate::{
@@ -55,6 +56,9 @@ pub enum ClientError {
     /// The request cannot be written in HTTP.
     #[error("a token, key or name holds characters that HTTP cannot carry")]
     BadText,
+    /// The peer's draft is not what the owner has asked for.
+    #[error("nothing was signed: {0}")]
+    Unsigned(String),
 }
 
 /// A cheap handle on one peer's API, which reuses its connections.
@@ -282,21 +286,28 @@ impl Client {
             .map(drop)
     }
 
-    /// Has the world play by a module, and waits for that to have its turn. The peer is given the key.
+    /// Has the world play by a module, and waits for that to have its turn. The peer tries it and drafts the terms, and
+    /// is then given their signature, but never the key. With the owner's `world`, nothing is signed for another.
     pub async fn activate(
         &self,
-        module: Bytes,
-        owner: &OwnerKey,
-        rescue: bool,
+        (owner, world): (&OwnerKey, Option<&World>),
+        Activation { module, rescue }: Activation,
+        accept: &[String],
     ) -> Result<Turn, ClientError> {
-        let body = serde_json::json!({ "module": Payload(module), "owner_key": owner.secret_text(), "rescue": rescue });
-        self.json(self.request(Method::POST, "/v1/activations"), body.to_string().into()).await
-    }
-
-    /// Whether its requests stay on this machine.
-    pub fn is_local(&self) -> bool {
-        // Only an address of this machine can be bound.
-        self.api.ip().is_loopback() || std::net::UdpSocket::bind((self.api.ip(), 0)).is_ok()
+        let (owner, route) = (owner.identity(), || self.request(Method::POST, "/v1/activations"));
+        let body = |name: &str, bytes| {
+            let module = Payload(module.clone());
+            let body = serde_json::json!({ "module": module, name: Payload(bytes), "rescue": rescue, "accept": accept });
+            Bytes::from(body.to_string())
+        };
+        let request = body("request", Mandate::request(&owner, &module));
+        let Payload(draft) = match self.json(route(), request).await? {
+            Drafted::Draft { draft } => draft,
+            Drafted::Refused(turn) => return Ok(turn),
+        };
+        let signed = Mandate::sign((&owner, world), &draft, (&module, rescue))
+            .map_err(|it| ClientError::Unsigned(it.to_string()))?;
+        self.json(route(), body("signed", signed)).await
     }
 
     fn request(&self, method: Method, path: &str) -> Builder {

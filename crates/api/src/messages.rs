@@ -217,6 +217,14 @@ pub struct Turn {
     pub id: Option<String>,
 }
 
+/// The answer to the owner's request for a trial.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Drafted {
+    Draft { draft: Payload },
+    Refused(Turn),
+}
+
 /// The council, as a peer knows it. All is zero until the peer has the roster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CouncilReport {

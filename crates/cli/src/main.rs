@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
 use murmuration_cli::{Daemon, RunArgs};
+use murmuration_game::Line;
 
 use crate::commands::{
     Output, doctor, friends, game, id, log, lookup, migrate, plan, publish, repair, roots, status,
@@ -158,11 +159,20 @@ async fn run(mut args: RunArgs, output: Output) -> anyhow::Result<()> {
     daemon.serve(Node::spawn(options).await?, axum::Router::new()).await
 }
 
+/// An error may quote what a player or a peer has sent, which must not drive the terminal.
+fn printable(text: &str) -> String {
+    let shown = |it: char| match Line::forbids(it) && !matches!(it, '\n' | '\t') {
+        true => it.escape_unicode().to_string(),
+        false => it.into(),
+    };
+    text.chars().map(shown).collect()
+}
+
 fn fail(error: &anyhow::Error, json: bool) -> ExitCode {
     // `eprintln!` would panic if standard error cannot be written.
     let _ = match commands::problem(error) {
-        problem if json => writeln!(io::stderr(), "{}", serde_json::json!(problem)),
-        problem => writeln!(io::stderr(), "error: {}", problem.message),
+        problem if json => writeln!(io::stderr(), "{}", Line::of(&problem)),
+        problem => writeln!(io::stderr(), "error: {}", printable(&problem.message)),
     };
     ExitCode::FAILURE
 }

@@ -12,7 +12,7 @@ use murmuration_module::{Manifest, ModuleId, State, Store};
 use crate::envelope::pack;
 use crate::library::Halt;
 use crate::record::Record;
-use crate::replica::{Head, Replica, Stage};
+use crate::replica::{Head, Note, Replica, Stage};
 use crate::share::MAX_TOPICS;
 use crate::snapshot::{Clock, sections_of};
 use crate::terms::Terms;
@@ -105,7 +105,7 @@ impl Contents {
 }
 
 impl Stage<'_> {
-    /// Works on a replica. Unless it is the player's, its news is dropped.
+    /// Works on a replica. Unless it is the player's, its notes are dropped, but for what came of an activation.
     fn on<T>(
         &mut self,
         replica: &mut Arc<Replica>,
@@ -114,7 +114,7 @@ impl Stage<'_> {
         let (replica, before) = (Arc::make_mut(replica), self.notes.len());
         let result = work(replica, self);
         if self.topic.is_some() && replica.topic.as_ref() != self.topic {
-            self.notes.truncate(before);
+            self.notes.extract_if(before.., |it| !matches!(it, Note::Activated(..))).for_each(drop);
         }
         result
     }

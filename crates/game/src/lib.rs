@@ -34,6 +34,8 @@ mod inherit;
 mod library;
 mod line;
 #[cfg(feature = "member")]
+mod mandate;
+#[cfg(feature = "member")]
 mod member;
 mod news;
 mod outbox;
@@ -51,6 +53,8 @@ mod terms;
 #[cfg(all(test, feature = "member"))]
 mod tests;
 mod timers;
+#[cfg(feature = "member")]
+mod trial;
 mod turns;
 #[cfg(feature = "member")]
 mod typed;
@@ -66,6 +70,9 @@ pub use error::GameError;
 pub use game::{Contents, SNAPSHOT_STEP, is_snapshot};
 pub use library::Load;
 pub use line::Line;
+#[cfg(feature = "member")]
+#[doc(hidden)]
+pub use mandate::{Mandate, PARTLY_TAKEN};
 #[cfg(feature = "member")]
 pub use member::{Activation, JsonSession};
 #[cfg(feature = "member")]

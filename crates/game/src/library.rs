@@ -55,6 +55,9 @@ pub(crate) enum Rule<'a> {
         /// A native game's state.
         inherited: Option<&'a bytes::Bytes>,
     },
+    /// It only loads the state, or this entry, and writes it back.
+    #[cfg(feature = "member")]
+    TryOut(Option<&'a murmuration_module::Entry>),
 }
 
 /// All that a rule is told besides its state.
@@ -90,6 +93,11 @@ impl Call<'_> {
                 }
                 from = serde_json::value::to_raw_value(&call).ok()?;
                 ("migrate", Some(&*from), None)
+            }
+            #[cfg(feature = "member")]
+            Rule::TryOut(entry) => {
+                from = serde_json::value::to_raw_value(&entry).ok()?;
+                ("try out", Some(&*from), None)
             }
         };
         let (key, account) =

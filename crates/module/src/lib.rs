@@ -29,7 +29,8 @@ pub use machine::{Compiled, Machine, Portable, Stop};
 pub use memory::Memory;
 pub use module::{Instance, Module, Prepared};
 pub use outcome::{
-    Failure, Language, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer, Verdict,
+    Declared, Failure, Language, LoadError, MachineError, Manifest, ModuleId, Ran, Showdown, Timer,
+    Verdict,
 };
 pub use stack::with_stack;
 pub use state::{Entry, Field, State, Unwritable};

@@ -87,7 +87,7 @@ impl Limits {
     };
 
     /// [`LARGE_VALUE_BYTES`], or as much less as this rule has fewer steps than others.
-    pub(crate) fn large_value_bytes(&self) -> usize {
+    pub fn large_value_bytes(&self) -> usize {
         let usual = Self::RULE.growing_steps;
         (LARGE_VALUE_BYTES as u64 * self.growing_steps.min(usual) / usual) as usize
     }

@@ -122,8 +122,14 @@ impl Node {
         owner: &Identity,
         hash: [u8; 32],
     ) -> Pending<Result<(), ModuleError>> {
+        self.spread_offer(BlobOffer::sign(self.world(), owner, hash))
+    }
+
+    /// The same, given only what the owner has signed.
+    #[doc(hidden)]
+    pub fn spread_offer(&self, offer: BlobOffer) -> Pending<Result<(), ModuleError>> {
         let (mut reply, answer) = Pending::new(Err(self.state.why_stopped().into()));
-        let (state, offer) = (self.state.clone(), BlobOffer::sign(self.world(), owner, hash));
+        let state = self.state.clone();
         self.state.runtime.spawn(async move {
             tokio::select! {
                 outcome = spread(&state, offer) => drop(reply.send(outcome)),

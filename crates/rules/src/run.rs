@@ -175,6 +175,7 @@ fn migrate<G: Versions>(
         "to change the state's fields, implement `Patch` and export `Patched<Old, New>`";
     let old = match &inherited {
         Some(bytes) => G::load(from, Saved::Inherited(bytes))?,
+        None if from == *G::ALL.end() && store.fields().is_empty() => return Ok(Default::default()),
         None => G::read(from, store).map_err(|why| format!("{}; {ADVICE}", unloadable(why)))?,
     };
     if let (Some(same), None) = (old.newest(), inherited) {

@@ -194,6 +194,9 @@ function play(rule: string, call: any, account: string, player: string, now: num
       result = methods.committed.call(state, ctx, call);
     } else if (rule === "migrate") {
       result = migrate(state, ctx, call);
+    } else if (rule === "try out") {
+      // `save` encodes whatever has been read.
+      call.reduce((it: any, name: string) => it?.[name], state);
     } else {
       if (rule === "start") define(state, new game());
       result = method(rule)?.call(state, ctx);

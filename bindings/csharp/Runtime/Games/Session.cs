@@ -120,8 +120,10 @@ namespace Murmuration.Games
         public void Commit(string name, object value = null) => Call(new { commit = new[] { name, value } });
 
         /// <summary>Has the whole world play by another module of rules, given the paths of the owner's key and of that.</summary>
-        /// <remarks>With <paramref name="rescue"/>, a game that is stuck gives up all events since it stuck.</remarks>
-        public Task<Outcome> Activate(string ownerKey, string module, bool rescue = false) => Post(new { activate = new { owner_key = ownerKey, module, rescue } });
+        /// <remarks>With <paramref name="rescue"/>, a game that is stuck gives up all events since it stuck.
+        /// <paramref name="accept"/> names the harms that a refusal has listed, such as a dropped field.</remarks>
+        public Task<Outcome> Activate(string ownerKey, string module, bool rescue = false, string[] accept = null) =>
+            Post(new { activate = new { owner_key = ownerKey, module, rescue, accept = accept ?? new string[0] } });
 
         /// <summary>Brings the state up to date, and returns the news.</summary>
         /// <exception cref="MurmurationException">The session has ended.</exception>

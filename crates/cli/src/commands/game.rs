@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::HumanBytes;
 use murmuration::{Bytes, ModuleSource, OwnerKey, WorldFile};
 use murmuration_cli::Addresses;
-use murmuration_game::{Manifest, Module};
+use murmuration_game::{Activation, Manifest, Module, PARTLY_TAKEN};
 use serde_json::json;
 
 use super::{Output, Peer, shell_word};
@@ -53,6 +53,10 @@ pub struct Activate {
     /// For a game that is stuck: take effect where it stuck, and play all later moves on these rules
     #[arg(long)]
     rescue: bool,
+
+    /// Go ahead although the patch drops or resets these fields, or does another harm that a refusal has named
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    accept: Vec<String>,
 
     #[command(flatten)]
     peer: Peer,
@@ -139,18 +143,18 @@ impl Build {
 impl Activate {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let client = self.peer.client()?;
-        ensure!(
-            client.is_local(),
-            "the peer is given the owner's key, so it must be on this machine; run this there, or join the world from here"
-        );
         let running = || Addresses::read(self.peer.data.as_ref()?).ok()?.world;
-        let beside =
-            || self.world.clone().or_else(running).map(|it| WorldFile::owner_key_path(&it));
+        let file = self.world.clone().or_else(running);
+        let beside = || file.as_deref().map(WorldFile::owner_key_path);
         let advice = "this needs the owner's key; pass --owner-key";
         let key = OwnerKey::load(&self.owner_key.clone().or_else(beside).context(advice)?);
         let (key, module) = (key.context(advice)?, read(&self.module, |_| true)?);
-        let turn = client.activate(module, &key, self.rescue).await?;
-        let why = turn.reason.as_deref().unwrap_or_default();
+        let world = file.and_then(|it| WorldFile::load(&it).ok()).map(|it| it.world);
+        let activation = Activation { module, rescue: self.rescue };
+        let turn = client.activate((&key, world.as_ref()), activation, &self.accept).await?;
+        // A player's text in the reason must not begin a line of its own.
+        let why = turn.reason.as_deref().unwrap_or_default().replace('\n', " ");
+        ensure!(!why.starts_with(PARTLY_TAKEN), "{why}");
         ensure!(turn.ok != Some(false), "the world keeps its rules: {why}");
         ensure!(turn.ok.is_some(), "{why}; `murmuration status` shows the world's module");
         let text = format!("The world plays by these rules from position {}.", turn.position);

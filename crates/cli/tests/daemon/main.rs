@@ -30,6 +30,7 @@ mod openapi;
 mod operating;
 mod origins;
 mod owner;
+mod patches;
 mod places;
 mod refusals;
 mod reopening;

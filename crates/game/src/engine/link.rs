@@ -101,8 +101,14 @@ pub(crate) trait Link {
 
     /// Begins to spread one of its modules, or says that the world would keep that without this peer.
     #[cfg(feature = "member")]
-    fn has_spread(&mut self, _owner: &murmuration_chain::types::Identity, _id: ModuleId) -> bool {
+    fn has_spread(&mut self, _offer: murmuration_chain::types::BlobOffer) -> bool {
         true
+    }
+
+    /// Whether an event with this number has been published, and has yet to be accepted or refused.
+    #[cfg(feature = "member")]
+    fn is_publishing(&self, _number: u64) -> bool {
+        false
     }
 
     /// The version of the ledger, as far as it has got.

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Identity, LedgerVersion, Post};
-use murmuration_module::ModuleId;
+use murmuration_chain::types::{BlobOffer, LedgerVersion, Position, Post};
 
 use super::stuck::{Cause, UNCOVERED};
 use super::{Ahead, Engine, Held, Link, Mode};
-use crate::game::{Game, topics_of};
+use crate::game::topics_of;
 use crate::library::Halt;
+use crate::mandate::{self, Authority, PARTLY_TAKEN, Warrant};
 use crate::player::UNNUMBERED;
-use crate::replica::{Note, Stage};
+use crate::replica::{Replica, Stage};
 use crate::terms::{Base, Terms};
+use crate::trial::{self, Subject};
 use crate::{MoveId, News, Outcome};
 
 const NOT_STUCK: &str = "this game is not stuck, so activate without `rescue`";
@@ -21,13 +22,18 @@ const STUCK: &str = "this game is stuck, and would never reach the activation. A
 const OLD_LEDGER: &str = "this module is built for ABI 2, which needs ledger version 4, so that no peer of an earlier \
     release plays on by the old rules. Update the world's peers, and activate it once `murmuration status` shows that \
     version. Until then, build patches with the earlier release";
+const OUTDATED: &str = "the game has changed since the owner signed this, so activate again";
+/// An outcome lists so many topics of either kind.
+const MOST_LISTED: usize = 50;
 
 /// What the owner has asked for. Its peer has the module on the disk.
 pub(crate) struct Order {
     pub id: MoveId,
-    pub owner: Identity,
+    pub authority: Authority,
     pub module: Bytes,
     pub rescue: bool,
+    /// The names of the harms that the trial is to let pass.
+    pub accepted: Vec<String>,
     /// The date in milliseconds. The serial number is no less, so that a recovery frees none to be used again.
     pub date_ms: u64,
 }
@@ -39,6 +45,8 @@ pub(super) struct Patching {
 
 struct Signed {
     terms: Terms,
+    /// A draft has none, and no events.
+    offer: Option<BlobOffer>,
     /// One for each topic, under the highest numbers.
     events: Vec<(u64, Post)>,
     /// Those before this number have been accepted. A peer may never take all at once.
@@ -46,6 +54,16 @@ struct Signed {
     is_sent: bool,
     /// It is published only in a ledger of this version or a later one.
     ledger: LedgerVersion,
+    /// Why a topic has refused it.
+    refusal: Option<String>,
+    /// What came of it and where, while some of its events have yet to be accepted.
+    end: Option<(Outcome, Position)>,
+}
+
+fn list(replicas: &[&Arc<Replica>]) -> String {
+    let topics = replicas.iter().flat_map(|it| &it.topic).map(ToString::to_string);
+    let more = replicas.len().checked_sub(MOST_LISTED + 1).map(|it| format!("{} more", it + 1));
+    Vec::from_iter(topics.take(MOST_LISTED).chain(more)).join(", ")
 }
 
 impl Engine {
@@ -56,20 +74,50 @@ impl Engine {
     }
 
     pub fn refuse_patch(&mut self, id: MoveId, why: String) {
-        self.settle_patch(id, Outcome::Illegal(why));
+        self.settle_patch(id, (Outcome::Illegal(why), self.furthest()));
     }
 
-    fn settle_patch(&mut self, id: MoveId, outcome: Outcome) {
-        let (json, position) = (Bytes::from_static(b"null"), self.furthest());
+    fn settle_patch(&mut self, id: MoveId, (outcome, position): (Outcome, Position)) {
+        let json = Bytes::from_static(b"null");
         self.feed.push(News::Settled { id, json, outcome, position });
     }
 
+    /// One topic has had an activation, or a rescue has made no game. It is settled once no topic is left.
     pub(super) fn conclude_patch(&mut self, serial: u64, outcome: Outcome) {
-        let is_it =
-            |it: &mut Patching| it.signed.as_ref().is_some_and(|it| it.terms.serial == serial);
-        if let Some(patching) = self.patches.pop_front_if(is_it) {
-            self.settle_patch(patching.order.id, outcome);
+        let position = self.furthest();
+        let signed = self.patches.front_mut().and_then(|it| it.signed.as_mut());
+        let Some(signed) = signed.filter(|it| it.terms.serial == serial && it.end.is_none()) else {
+            return;
+        };
+        if let Outcome::Illegal(why) = outcome {
+            signed.refusal = Some(why);
         }
+        let replicas = if let Held::Game(game) = &self.held { &game.replicas[..] } else { &[] };
+        let has_had = |it: &&Arc<Replica>| it.head.activation >= serial;
+        if (1..replicas.len()).contains(&replicas.iter().filter(has_had).count()) {
+            return;
+        }
+        let (taken, kept): (Vec<_>, Vec<_>) =
+            replicas.iter().partition(|it| has_had(it) && it.module() == signed.terms.module());
+        // A module that runs already may fail to migrate, too.
+        let why = signed.refusal.take();
+        let other = || "the world has gone on with another module".into();
+        let outcome = match (taken.is_empty(), kept.is_empty()) {
+            (false, true) => why.map_or(Outcome::Taken, Outcome::Illegal),
+            (true, _) => Outcome::Illegal(why.unwrap_or_else(other)),
+            (false, false) => Outcome::Illegal(format!(
+                "{PARTLY_TAKEN}: {}. These keep their rules until it is activated again: {} ({})",
+                list(&taken),
+                list(&kept),
+                why.as_deref().unwrap_or("the migration failed there")
+            )),
+        };
+        // A rescue's first event takes effect in all of a member's topics, but a client sees only that of its own.
+        if signed.terms.base.is_some() && (signed.is_sent || signed.from > 0) {
+            return signed.end = Some((outcome, position));
+        }
+        let id = self.patches.pop_front().expect("it was just seen").order.id;
+        self.settle_patch(id, (outcome, position));
     }
 
     pub(super) fn is_about_to_sign(&self) -> bool {
@@ -79,17 +127,11 @@ impl Engine {
     pub(super) fn review_patches(&mut self, has_caught_up: bool) {
         let is_stuck = matches!(&self.mode, Mode::Stuck(it) if it.ahead != Ahead::Sought && !matches!(it.cause, Cause::Lacks(id) if self.library.has(id)));
         match self.patches.front().map(|it| it.signed.as_ref().map(|it| it.terms)) {
-            Some(Some(terms)) => {
-                // A snapshot may have taken the game past it, or another activation may have come first.
-                if let Some(head) =
-                    self.replica().map(|it| &it.head).filter(|it| it.activation >= terms.serial)
-                {
-                    let other =
-                        || Outcome::Illegal("the world has gone on with another module".into());
-                    let outcome =
-                        if head.module == terms.module { Outcome::Taken } else { other() };
-                    self.conclude_patch(terms.serial, outcome);
-                }
+            // A snapshot may have taken the game past it, or another activation may have come first.
+            Some(Some(terms))
+                if self.replica().is_some_and(|it| it.head.activation >= terms.serial) =>
+            {
+                self.conclude_patch(terms.serial, Outcome::Taken)
             }
             Some(None) if self.sender.is_some() || (is_stuck && has_caught_up) => {
                 let order = self.patches.pop_front().expect("it was just seen").order;
@@ -105,8 +147,14 @@ impl Engine {
     fn sign(&mut self, order: &Order) -> Result<Signed, String> {
         let module = self.library.add(&order.module);
         let (last, base) = self.base(order.rescue)?;
-        let terms =
-            Terms { serial: order.date_ms.max(last.saturating_add(1)), module: module.0, base };
+        let (desk, serial) = (Arc::clone(&self.desk), order.date_ms.max(last.saturating_add(1)));
+        let terms = match &order.authority {
+            Authority::Signed(warrant) => warrant
+                .terms(&desk.player.world)
+                .filter(|it| it.serial > last && it.base == base)
+                .ok_or(OUTDATED)?,
+            _ => Terms { serial, module: module.0, base },
+        };
         let words = |halt| match halt {
             Halt::Needs(id) => {
                 format!("this game lacks the module {id}, so it cannot try the migration")
@@ -115,14 +163,32 @@ impl Engine {
         };
         let manifest = self.library.get(module).map_err(words)?.module().manifest().clone();
         let (mut topics, ledger) = (topics_of(&manifest)?, self.least_ledger(manifest.abi));
-        self.try_out(terms, module).map_err(words)??;
-        // A batch stops at its first failure, so an activation is settled only once every topic has had it.
+        // What comes signed was tried as a draft.
+        if !matches!(order.authority, Authority::Signed(_)) {
+            self.try_out(terms, &order.accepted).map_err(words)??;
+        }
+        let warrant = match &order.authority {
+            Authority::Key(owner) => Some(Warrant::sign(&desk.player.world, owner, terms)),
+            Authority::Request(..) => None,
+            Authority::Signed(warrant) => Some(warrant.clone()),
+        };
+        // A batch stops at its first failure, so the owner's own topic comes last.
         topics.sort_by_key(|it| *it == self.topic);
-        let payload = terms.sign(&self.desk.player.world, &order.owner);
         let numbers = UNNUMBERED - topics.len() as u64..;
-        let posts = topics.into_iter().map(|topic| Post { topic, payload: payload.clone() });
+        let post = |topic| Some(Post { topic, payload: warrant.as_ref()?.payload.clone() });
+        let posts = topics.into_iter().filter_map(post);
         let events = posts.zip(numbers).map(|(post, number)| (number, post)).collect();
-        Ok(Signed { terms, events, from: 0, is_sent: false, ledger })
+        let offer = warrant.map(|it| it.offer);
+        Ok(Signed {
+            terms,
+            offer,
+            events,
+            from: 0,
+            is_sent: false,
+            ledger,
+            refusal: None,
+            end: None,
+        })
     }
 
     /// A peer that knows only ABI 1 would refuse a later module and play on, so the ledger must have stopped it first.
@@ -177,29 +243,19 @@ impl Engine {
         ))
     }
 
-    /// Runs the start or the migration on a copy, for every topic.
-    fn try_out(&mut self, terms: Terms, module: ModuleId) -> Result<Result<(), String>, Halt> {
-        let (desk, mut notes) = (Arc::clone(&self.desk), Vec::new());
+    fn try_out(&mut self, terms: Terms, accepted: &[String]) -> Result<Result<(), String>, Halt> {
+        let subject = match &self.held {
+            Held::Origin(native) => Subject::Origin(native.as_ref()),
+            _ if terms.base.is_some_and(|it| it.position.0 == 0) => Subject::Origin(None),
+            Held::Game(game) => Subject::Game(game),
+        };
         let stage = &mut Stage {
-            world: &desk.player.world,
+            world: &self.desk.player.world,
             topic: None,
             library: &mut self.library,
-            notes: &mut notes,
+            notes: &mut Vec::new(),
         };
-        match &self.held {
-            Held::Origin(native) => {
-                return Ok(Game::begin(stage, module, native.as_ref(), None)?.map(drop));
-            }
-            _ if terms.base.is_some_and(|it| it.position.0 == 0) => {
-                return Ok(Game::begin(stage, module, None, None)?.map(drop));
-            }
-            Held::Game(game) => game.clone().activate(stage, terms)?,
-        }
-        let refusal = notes.into_iter().find_map(|it| match it {
-            Note::Activated(_, Outcome::Illegal(why)) => Some(why),
-            _ => None,
-        });
-        Ok(refusal.map_or(Ok(()), Err))
+        trial::try_out(stage, subject, terms, accepted)
     }
 
     pub(super) fn send_patch(&mut self, link: &mut dyn Link) {
@@ -210,10 +266,27 @@ impl Engine {
         if let Some(Patching { order, .. }) = self.patches.pop_front_if(is_early) {
             self.refuse_patch(order.id, OLD_LEDGER.into());
         }
+        let is_accepted = |it: &Signed| {
+            it.is_sent && !it.events.last().is_some_and(|it| link.is_publishing(it.0))
+        };
+        let is_over = |it: &mut Patching| {
+            it.signed.as_ref().is_some_and(|it| it.end.is_some() && is_accepted(it))
+        };
+        if let Some(Patching { order, signed: Some(Signed { end: Some(end), .. }) }) =
+            self.patches.pop_front_if(is_over)
+        {
+            self.settle_patch(order.id, end);
+        }
+        let is_draft = |it: &mut Patching| it.signed.as_ref().is_some_and(|it| it.offer.is_none());
+        if let Some(Patching { order, signed: Some(signed) }) = self.patches.pop_front_if(is_draft)
+            && let Authority::Request(_, reply) = order.authority
+        {
+            _ = reply.send(mandate::draft(&self.desk.player.world, signed.terms));
+        }
         // Otherwise this peer's crash would leave every game waiting for the module.
-        if let Some(Patching { signed: Some(signed), order }) = self.patches.front_mut()
+        if let Some(Patching { signed: Some(signed), .. }) = self.patches.front_mut()
             && !signed.is_sent
-            && link.has_spread(&order.owner, ModuleId(signed.terms.module))
+            && signed.offer.is_some_and(|it| link.has_spread(it))
         {
             signed.is_sent = true;
             link.publish(signed.events.iter().filter(|it| it.0 >= signed.from).cloned().collect());
@@ -231,7 +304,7 @@ impl Engine {
     /// A recovery may have given up events that were accepted.
     pub(super) fn send_whole_patch_again(&mut self) {
         for signed in self.patches.iter_mut().flat_map(|it| &mut it.signed) {
-            (signed.from, signed.is_sent) = (0, false);
+            (signed.from, signed.is_sent, signed.end) = (0, false, None);
         }
     }
 }

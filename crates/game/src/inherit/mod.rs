@@ -12,6 +12,8 @@ use murmuration_module::Manifest;
 use serde::Deserialize;
 
 use self::plain::{Plain, plain};
+#[cfg(feature = "member")]
+pub(crate) use self::plain::{items, members};
 use crate::record::{Player, Standing};
 use crate::replica::Replica;
 use crate::snapshot::{Clock, sections_of};

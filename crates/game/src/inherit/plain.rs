@@ -23,7 +23,7 @@ use serde_json::value::RawValue;
 const MAX_DEPTH: usize = 1_010;
 
 /// An object's members as JSON, in order. A name may come twice, or hold half a surrogate pair.
-fn members(json: &str) -> Option<Vec<(&str, &str)>> {
+pub(crate) fn members(json: &str) -> Option<Vec<(&str, &str)>> {
     struct Members;
     impl<'a> Visitor<'a> for Members {
         type Value = Vec<(&'a str, &'a str)>;
@@ -43,7 +43,7 @@ fn members(json: &str) -> Option<Vec<(&str, &str)>> {
     input.deserialize_map(Members).ok().filter(|_| input.end().is_ok())
 }
 
-fn items(json: &str) -> Option<Vec<&str>> {
+pub(crate) fn items(json: &str) -> Option<Vec<&str>> {
     Some(
         serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect(),
     )

@@ -337,12 +337,17 @@ impl Link for Member {
         self.goal.as_ref().is_ok_and(|goal| *goal <= position)
     }
 
-    fn has_spread(&mut self, owner: &murmuration_chain::types::Identity, id: ModuleId) -> bool {
+    fn has_spread(&mut self, offer: murmuration_chain::types::BlobOffer) -> bool {
+        let id = ModuleId(offer.hash);
         self.spreading.take_if(|it| it.0 != id);
-        let begin = || (id, self.node.spread_module(owner, id.0));
+        let begin = || (id, self.node.spread_offer(offer));
         let outcome = self.spreading.get_or_insert_with(begin).1.try_take();
         self.spreading.take_if(|_| outcome.is_some());
         outcome.is_some_and(|it| it.is_ok())
+    }
+
+    fn is_publishing(&self, number: u64) -> bool {
+        self.calls.iter().any(|it| it.0 == number)
     }
 
     fn ledger_version(&self) -> murmuration::LedgerVersion {

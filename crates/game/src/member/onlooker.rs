@@ -3,11 +3,11 @@
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
-use murmuration::{Node, OwnerKey};
+use murmuration::Node;
 
 use super::{Shared, TICK};
 use crate::engine::Engine;
-use crate::{Activation, Cursor, GameError, MoveId, Notice, View, lock};
+use crate::{Activation, Cursor, GameError, Mandate, MoveId, Notice, View, lock};
 
 /// What an [`Onlooker`] is shown.
 pub enum Sight {
@@ -77,9 +77,13 @@ impl Onlooker {
 
     /// Gives the session's [`activate`](crate::JsonSession::activate), of whose outcome the program hears too. This
     /// waits for `show`, and the result does not, so call that under any lock that `show` takes.
-    pub fn activator(&self) -> impl FnOnce(&OwnerKey, Activation) -> Result<MoveId, GameError> {
+    pub fn activator(
+        &self,
+    ) -> impl FnOnce(Mandate, Activation, Vec<String>) -> Result<MoveId, GameError> {
         let session = lock(&self.window.0).session.upgrade();
-        move |owner, activation| session.ok_or(GameError::InUse)?.activate(owner, activation)
+        move |mandate, activation, accepted| {
+            session.ok_or(GameError::InUse)?.activate(mandate, activation, accepted)
+        }
     }
 }
 

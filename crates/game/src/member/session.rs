@@ -4,20 +4,20 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use murmuration::{Node, OwnerKey, StartError, Stopped, Topic};
-use murmuration_module::{Prepared, State};
+use murmuration_module::State;
 
 use super::{Restarts, Shared, Showing};
-use crate::engine::Order;
+use crate::mandate::Mandate;
 use crate::member::activation::Activation;
 use crate::outbox::Outbox;
 use crate::player::Player;
 use crate::prediction::FRAME_STEPS;
 use crate::screen::Screen;
-use crate::{Cursor, GameError, MoveId, News, Notice, Opening, View, lock, millis};
+use crate::{Cursor, GameError, MoveId, News, Notice, Opening, View, lock};
 
 /// A module's deepest calls need 2 MiB.
 const STACK_BYTES: usize = 8 << 20;
@@ -182,8 +182,29 @@ impl JsonSession {
         owner: &OwnerKey,
         activation: Activation,
     ) -> Result<MoveId, GameError> {
+        self.activate_accepting(owner, activation, &[])
+    }
+
+    /// The same, although the patch does the harms with these names. A refusal gives those, such as a field that it drops.
+    pub fn activate_accepting(
+        &mut self,
+        owner: &OwnerKey,
+        activation: Activation,
+        accept: &[&str],
+    ) -> Result<MoveId, GameError> {
+        let accepted = accept.iter().map(|it| it.to_string()).collect();
+        self.activate_as(Mandate::of_key(owner), activation, accepted)
+    }
+
+    #[doc(hidden)]
+    pub fn activate_as(
+        &mut self,
+        mandate: Mandate,
+        activation: Activation,
+        accepted: Vec<String>,
+    ) -> Result<MoveId, GameError> {
         self.screen.check_open()?;
-        self.shared.activate(owner, activation)
+        self.shared.activate(mandate, activation, accepted)
     }
 
     /// Takes the news that has come, up to what fits in a frame. Call it once a frame.
@@ -308,20 +329,14 @@ impl Shared {
 
     pub(super) fn activate(
         &self,
-        owner: &OwnerKey,
-        Activation { module, rescue }: Activation,
+        mandate: Mandate,
+        activation: Activation,
+        accepted: Vec<String>,
     ) -> Result<MoveId, GameError> {
-        if owner.identity().id() != self.desk.player.world.owner {
-            return Err(GameError::bad_request("that is not the key of this world's owner"));
-        }
-        // The rest takes longer than a frame, so the rules' thread does it.
-        Prepared::glance_at(&module).map_err(GameError::bad_request)?;
-        self.open_outbox()?;
-        let id = lock(&self.desk.player.outbox).spare_id();
-        let date_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        self.orders
-            .send(Order { id, owner: owner.identity(), module, rescue, date_ms })
-            .map_err(|_| Stopped::Shutdown)?;
+        let id = || self.open_outbox().map(|_| lock(&self.desk.player.outbox).spare_id());
+        let order = activation.order((mandate, accepted), &self.desk.player.world, id)?;
+        let id = order.id;
+        self.orders.send(order).map_err(|_| Stopped::Shutdown)?;
         self.work.notify();
         Ok(id)
     }

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::report::update;
 use super::{Request, checked_move, keep_books, opening, parse, play_script};
 use crate::member::{Restarts, Signal};
-use crate::{Activation, GameError, JsonSession, View, lock};
+use crate::{Activation, GameError, JsonSession, Mandate, View, lock};
 
 /// A place for one session whose screen is in a shell.
 #[derive(Default)]
@@ -158,12 +158,10 @@ impl Table {
             Request::Commit(name, value) => {
                 json!(session.commit(&name, value.get().as_bytes()).map(|()| true)?)
             }
-            Request::Activate { owner_key, module, rescue } => {
+            Request::Activate { owner_key, module, rescue, accept } => {
                 let owner = OwnerKey::load(&owner_key).map_err(GameError::bad_request)?;
-                json!(
-                    session
-                        .activate(&owner, Activation { module: read_module(module)?, rescue })?
-                )
+                let activation = Activation { module: read_module(module)?, rescue };
+                json!(session.activate_as(Mandate::of_key(&owner), activation, accept)?)
             }
             request => return keep_books(&mut session.screen, request),
         };

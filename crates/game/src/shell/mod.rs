@@ -15,7 +15,7 @@
 //! | `{"play": MOVE}` | The move's ID |
 //! | `"flush"` | `true`, once a member's moves are synced |
 //! | `{"commit": [NAME, VALUE]}`, `{"show_tentative": BOOL}` | Whether it did anything |
-//! | `{"activate": {"owner_key": PATH, "module": PATH, "rescue": BOOL}}` | An ID, which is settled as a move's is |
+//! | `{"activate": {"owner_key": PATH, "module": PATH, "rescue": BOOL, "accept": [NAME]}}` | An ID, which is settled as a move's is |
 //! | `"keep_outcomes"`, `{"heard": [ID]}` | After the first, an outcome stays in the outbox until it is heard |
 //! | `{"hold": CURSOR or null}` | For a shell that queues news across updates: how far the program has handled it |
 //! | `"manifest"`, `"hash"` | The module's manifest with its `module`, or null; the final state's hash |
@@ -88,6 +88,8 @@ enum Request {
         module: PathBuf,
         #[serde(default)]
         rescue: bool,
+        #[serde(default)]
+        accept: Vec<String>,
     },
     KeepOutcomes,
     Heard(Vec<u64>),

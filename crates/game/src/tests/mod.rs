@@ -11,6 +11,7 @@ mod patches;
 mod rescues;
 mod sim;
 mod topics;
+mod trials;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

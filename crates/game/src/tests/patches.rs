@@ -112,6 +112,7 @@ fn a_patch_is_refused_if_its_rules_could_not_use_an_entry() {
         "names cannot become a table",
     );
     force(&mut town, &OWNER, 1, &rules(2, "'land'", telling));
+    town.accepted = vec!["names".into(), "map".into()];
     let mending = "migrate(ctx, old) { super.migrate(ctx, old); delete this.names['😀'[0]]; this.map.pop(); }";
     assert_eq!(town.activate(ann, &rules(2, "'land', 'names'", mending), false), Outcome::Taken);
     assert_eq!(town.read(ann, &["names"]), json!({"ann": 1}));
@@ -404,4 +405,16 @@ fn a_field_that_a_rule_has_deleted_stays_deleted() {
         assert_eq!(town.activate(ann, &module, false), Outcome::Taken);
     }
     assert_eq!(town.read(ann, &[]), json!({"tax": 1, "rent": 2}));
+}
+
+#[test]
+fn a_rescue_is_settled_only_once_every_topic_has_its_event() {
+    let [old, new] = [1, 2].map(|it| counter(it, "static topics = [...'abcdefg'];"));
+    let mut town = Town::new(&old);
+    town.modules.clear();
+    let ann = town.join(1);
+    town.peers[ann].own.most_at_once = Some(1);
+    town.run_until(|it| it.peers[ann].waits_for(Wait::Rules).is_some());
+    assert_eq!(town.activate(ann, &new, true), Outcome::Taken);
+    assert_eq!(town.log.len() + town.wire.len(), 7);
 }

@@ -20,6 +20,8 @@ pub(super) struct Town {
     pub bystanders: usize,
     pub naming: Option<Naming>,
     pub ledger: LedgerVersion,
+    /// What the owner accepts of its patches.
+    pub accepted: Vec<String>,
     pub sealed: Vec<(Bookmark, Bytes)>,
     pub modules: BTreeMap<ModuleId, Bytes>,
     /// What has been published, for the next round.
@@ -227,6 +229,7 @@ impl Town {
             bystanders: 0,
             naming: None,
             ledger: LedgerVersion::NEWEST,
+            accepted: Vec::new(),
             sealed,
             modules: [(ModuleId::of(module), module.clone())].into(),
             wire,
@@ -286,7 +289,8 @@ impl Town {
         let id = lock(&it.screen.desk.player.outbox).spare_id();
         it.engine.patch(Order {
             id,
-            owner: Identity::from_secret([0; 32]),
+            authority: crate::mandate::Authority::Key(Identity::from_secret([0; 32]).into()),
+            accepted: self.accepted.clone(),
             module: module.clone(),
             rescue,
             date_ms,

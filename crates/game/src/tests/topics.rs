@@ -118,6 +118,7 @@ fn a_rule_has_its_topics_share_of_steps_once_a_patch_has_brought_abi_2() {
         format!("{:?}", town.peers[ann].outcomes.pop().unwrap().1)
     };
     assert_eq!(outcome_of(&mut town, r##""#yy""##), "Taken");
+    town.accepted = vec!["fewer-steps".into()];
     assert_eq!(town.activate(ann, &burner(2, 100), false), Outcome::Taken);
     assert_eq!(outcome_of(&mut town, r##""#vv""##), "Taken");
     for json in [r##""#yy""##, ENDLESS] {

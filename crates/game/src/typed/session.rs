@@ -112,7 +112,17 @@ impl<G: Versions> Session<G> {
         self.json.activate(owner, Activation { module, rescue: false })
     }
 
-    /// The same for a game that is stuck. Every game goes back to where this one stuck, and plays all later moves on the module.
+    /// The same, although the patch does the harms with these names. A refusal gives those, such as a field that it drops.
+    pub fn activate_accepting(
+        &mut self,
+        owner: &OwnerKey,
+        activation: Activation,
+        accept: &[&str],
+    ) -> Result<MoveId, GameError> {
+        self.json.activate_accepting(owner, activation, accept)
+    }
+
+    /// Activates a module in a game that is stuck. Every game goes back to where this one stuck, and plays all later moves on the module.
     pub fn rescue(
         &mut self,
         owner: &OwnerKey,

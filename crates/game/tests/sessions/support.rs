@@ -151,7 +151,7 @@ pub(crate) use until;
 /// It runs first (`.config/nextest.toml`), or every test that plays one of these would wait for the same build.
 #[test]
 fn the_games_in_rust_build_into_modules() {
-    for name in ["bank", "bank2", "odd", "stored"] {
+    for name in ["bank", "bank2", "odd", "purses", "stored"] {
         assert!(test_games::module(name).starts_with(b"\0asm"), "{name}");
     }
 }

@@ -10,7 +10,9 @@ use axum::response::{IntoResponse, Response};
 use murmuration::{
     Coded, ErrorCode, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Position, Post, PublishError, Refused,
 };
-use murmuration_game::{Activation, Cursor, Field, GameError, Outcome, View, Wait, try_again};
+use murmuration_game::{
+    Activation, Cursor, Field, GameError, Mandate, Outcome, View, Wait, try_again,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
@@ -20,12 +22,13 @@ use super::runner::{Board, Order};
 use crate::api::publish::Source;
 use crate::api::request::{self, Upload};
 use crate::api::{Api, ApiError, Shared};
+use crate::messages::Drafted;
 use crate::{Accepted, Payload, Problem, Turn};
 
 /// Room for a showdown's name and value.
 const MAX_COMMITMENT_BYTES: usize = 16 << 10;
-/// Room for a module in base64.
-const MAX_ACTIVATION_BYTES: usize = MAX_MODULE_BYTES / 3 * 4 + 4096;
+/// Room for a module in base64, and for the names of what the owner accepts.
+const MAX_ACTIVATION_BYTES: usize = MAX_MODULE_BYTES / 3 * 4 + (64 << 10);
 /// How long a call waits for a game that has yet to catch up. Compiling a module takes a few seconds.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A migration may be long, and runs twice.
@@ -288,23 +291,40 @@ pub(in crate::api) async fn commit(
 #[serde(deny_unknown_fields)]
 struct Patch {
     module: Payload,
-    owner_key: String,
+    owner_key: Option<String>,
+    request: Option<Payload>,
+    signed: Option<Payload>,
     #[serde(default)]
     rescue: bool,
+    #[serde(default)]
+    accept: Vec<String>,
 }
 
 pub(in crate::api) async fn activate(
     State(api): Shared,
     mut body: Upload,
-) -> Result<Json<Turn>, ApiError> {
-    let Patch { module: Payload(module), owner_key, rescue } =
+) -> Result<Response, ApiError> {
+    let Patch { module: Payload(module), owner_key, request, signed, rescue, accept } =
         body.json(MAX_ACTIVATION_BYTES).await?;
-    let order = Box::new((
-        owner_key.parse().map_err(ApiError::bad_request)?,
-        Activation { module, rescue },
-    ));
-    let (outcome, position) = api.order(|reply| Order::Activate(order, reply)).await?.ok_or_else(|| {
+    let (mandate, draft) = match (owner_key, request, signed) {
+        (Some(key), None, None) => {
+            (Mandate::of_key(&key.parse().map_err(ApiError::bad_request)?), None)
+        }
+        (None, Some(request), None) => {
+            Mandate::of_request(&request.0).map(|it| (it.0, Some(it.1)))?
+        }
+        (None, None, Some(signed)) => (Mandate::of_signed(&signed.0)?, None),
+        _ => return Err(ApiError::bad_request("give one of `owner_key`, `request` and `signed`")),
+    };
+    let order = Box::new((mandate, Activation { module, rescue }, accept));
+    let settled = tokio::select! {
+        Some(Ok(draft)) = futures_util::future::OptionFuture::from(draft) => {
+            return Ok(Json(Drafted::Draft { draft: Payload(draft) }).into_response());
+        }
+        settled = api.order(|reply| Order::Activate(order, reply)) => settled?,
+    };
+    let (outcome, position) = settled.ok_or_else(|| {
         not_known("the activation has not had its turn yet; `murmuration status` shows the world's module".into())
     })?;
-    Ok(turn(outcome, position, None))
+    Ok(turn(outcome, position, None).into_response())
 }

@@ -44,7 +44,8 @@ impl Runner {
                         let activate = onlooker.activator();
                         let mut waiting =
                             activations.lock().unwrap_or_else(PoisonError::into_inner);
-                        match activate(&order.0, order.1) {
+                        waiting.retain(|_, it| !it.is_closed());
+                        match activate(order.0, order.1, order.2) {
                             Ok(id) => _ = waiting.insert(id, reply),
                             Err(why) => _ = reply.send(Err(why)),
                         }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
-use murmuration::{Bytes, Node, OwnerKey, Position};
+use murmuration::{Bytes, Node, Position};
 use murmuration_game::{
-    Activation, Cursor, GameError, JsonSession, Line, MoveId, News, Notice, Opening, Outcome,
-    Outcomes, Retelling, View, Wait,
+    Activation, Cursor, GameError, JsonSession, Line, Mandate, MoveId, News, Notice, Opening,
+    Outcome, Outcomes, Retelling, View, Wait,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
@@ -30,7 +30,7 @@ pub(super) type Reply<T> = oneshot::Sender<Result<T, GameError>>;
 
 pub(super) enum Order {
     Commit(String, Vec<u8>, Reply<()>),
-    Activate(Box<(OwnerKey, Activation)>, Reply<(Outcome, Position)>),
+    Activate(Box<(Mandate, Activation, Vec<String>)>, Reply<(Outcome, Position)>),
 }
 
 /// The game, as far as it has got.
@@ -282,10 +282,16 @@ impl Desk<'_> {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Commit(name, value, reply) => _ = reply.send(self.session.commit(&name, &value)),
-            Order::Activate(order, reply) => match self.session.activate(&order.0, order.1) {
-                Ok(id) => self.activations.push((id, reply)),
-                Err(why) => _ = reply.send(Err(why)),
-            },
+            Order::Activate(order, reply) => {
+                match self.session.activate_as(order.0, order.1, order.2) {
+                    Ok(id) => {
+                        // A draft is never settled.
+                        self.activations.retain(|it| !it.1.is_closed());
+                        self.activations.push((id, reply));
+                    }
+                    Err(why) => _ = reply.send(Err(why)),
+                }
+            }
         }
     }
 

@@ -1,0 +1,315 @@
+//! What the owner's peer refuses to sign, since the game would lose something.
+
+use fastrand::Rng;
+use serde_json::json;
+
+use super::sim::Town;
+use super::*;
+use crate::Outcome;
+use crate::mandate::{Authority, Mandate, PARTLY_TAKEN, draft};
+use crate::terms::{Base, Terms};
+
+const ACT: &str = r#"["act"]"#;
+
+/// A game whose one move has been made in its last topic.
+fn played(module: &Bytes) -> Town {
+    let mut town = Town::new(module);
+    town.join(1);
+    let topic = load(module).unwrap().manifest().topics.last().map(|it| it.parse().unwrap());
+    town.push(PeerId([9; 32]), Post { topic, payload: ACT.into() });
+    town.converge();
+    town
+}
+
+fn acting(members: &str, act: &str) -> Bytes {
+    class(&format!("static moves = {{ act: [] }}; {members}; act(ctx) {{ {act} }}"))
+}
+
+/// The patch is refused with these words, publishes nothing, and passes once the owner gives the names in its refusal.
+#[track_caller]
+fn assert_needs_consent(town: &mut Town, module: &Bytes, words: &str, names: &str) {
+    let events = town.log.len();
+    let Outcome::Illegal(why) = town.activate(0, module, false) else { panic!("it was taken") };
+    assert!(why.contains(words) && why.ends_with(&format!("`--accept {names}`")), "{why}");
+    assert_eq!(town.log.len(), events);
+    town.accepted.extend(names.split(',').map(String::from));
+    assert_eq!(town.activate(0, module, false), Outcome::Taken);
+}
+
+const FIELDS: &str =
+    "static tables = ['coins']; coins = {}; total = 0; hero = { hp: 9, bag: [] }; deck = [1, 2]";
+const EARN: &str = "this.coins = { ann: 5, bob: 6 }; this.total = 11; this.hero = { hp: 0, bag: ['axe'] }; this.deck = [];";
+
+fn migrating(migration: &str) -> Bytes {
+    acting(&format!("static version = 2; {FIELDS}; migrate(ctx, old) {{ {migration} }}"), EARN)
+}
+
+#[test]
+fn a_migration_loses_nothing_in_any_topic_unless_the_owner_names_the_field() {
+    let topics = "static topics = ['lobby', 'table']";
+    let first = acting(&format!("{topics}; {FIELDS}"), EARN);
+    for (migration, words, names) in [
+        (
+            "old.total *= 100;",
+            "`coins.ann` would be dropped (in the topic table)",
+            "coins,deck,hero,total",
+        ),
+        ("ALL; this.total = 0;", "`total` would be emptied", "total"),
+        ("ALL; this.total = null;", "`total` would be emptied", "total"),
+        ("ALL; delete this.total;", "`total` would be dropped", "total"),
+        ("ALL; delete this.coins.bob;", "`coins.bob` would be dropped", "coins"),
+        ("ALL; this.hero = { hp: old.hero.hp, rank: 1 };", "`hero.bag.0` would be dropped", "hero"),
+        ("ALL; this.hero.hp = 9;", "`hero.hp` would be emptied, or go back", "hero"),
+        ("ALL; this.deck = [1, 2];", "`deck` was deleted or emptied", "deck"),
+    ] {
+        let migration = migration.replace("ALL", "super.migrate(ctx, old)");
+        let members =
+            format!("static version = 2; {topics}; {FIELDS}; migrate(ctx, old) {{ {migration} }}");
+        assert_needs_consent(&mut played(&first), &acting(&members, EARN), words, names);
+    }
+}
+
+#[test]
+fn a_migration_may_move_and_change_values_but_not_return_them() {
+    let first = acting(FIELDS, EARN);
+    for migration in [
+        "this.sum = this.total; delete this.total;",
+        "this.total *= 100; this.hero.bag.unshift('rope');",
+        "for (const it in this.coins) this.coins[it] = { gold: this.coins[it] };",
+        "this.hero.bag = Object.fromEntries(this.hero.bag.map((it) => [it, true]));",
+    ] {
+        let module = migrating(&format!("super.migrate(ctx, old); {migration}"));
+        assert_eq!(played(&first).activate(0, &module, false), Outcome::Taken, "{migration}");
+    }
+    let outcome = played(&first).activate(0, &migrating("return { ...old };"), false);
+    assert!(matches!(outcome, Outcome::Illegal(why) if why.contains("returns is not used")));
+}
+
+#[test]
+fn under_abi_1_a_deleted_field_or_a_reshaped_array_needs_the_owners_consent() {
+    let first = of_abi_1(&acting("prize = 'crown'; offers = [7]", "delete this.prize;"));
+    let same = acting("prize = 'crown'; offers = []; tax = 1", "");
+    assert_needs_consent(&mut played(&first), &same, "`prize` was deleted", "prize");
+    let keeping = "static version = 2; prize = 'crown'; migrate(ctx, old) { super.migrate(ctx, old); this.prize = old.prize; }";
+    assert_eq!(played(&first).activate(0, &acting(keeping, ""), false), Outcome::Taken);
+    let table =
+        of_abi_1(&acting("static version = 2; static tables = ['offers']; offers = {}", ""));
+    assert_needs_consent(&mut played(&first), &table, "in place of the array", "offers");
+}
+
+#[test]
+fn a_kept_field_may_not_hide_a_method_or_a_getter() {
+    let first = acting("total = 5", "this.act = 1;");
+    for member in ["get total() { return 1; }", "total() {}"] {
+        assert_needs_consent(&mut played(&first), &acting(member, ""), "would hide", "total");
+    }
+}
+
+#[test]
+fn a_changed_migration_is_not_skipped_without_a_word() {
+    let mut town = played(&migrating("super.migrate(ctx, old);"));
+    let changed = migrating("super.migrate(ctx, old); this.total *= 2;");
+    assert_needs_consent(&mut town, &changed, "static version", "skipped-migration");
+}
+
+#[test]
+fn a_patch_loses_no_waiting_timer_and_lowers_no_limit_unless_the_owner_accepts_that() {
+    let farm = |rows: u32, rule: &str| {
+        let members = format!(
+            "static topics = Array.from({{ length: 32 }}, (_, it) => `${{it}}`); static tables = ['land']; land = {{}};
+            {rule}() {{ for (let it = 0; it < {rows}; it++) this.land[it] = 1; }}"
+        );
+        acting(&members, &format!("ctx.after(1e9, '{rule}');"))
+    };
+    let (light, heavy) = (farm(1, "reap"), farm(20_000, "reap"));
+    assert_needs_consent(
+        &mut played(&light),
+        &farm(1, "mow"),
+        r#"timer ["reap"]"#,
+        "failing-timers",
+    );
+    assert_needs_consent(
+        &mut played(&of_abi_1(&light)),
+        &light,
+        "125000000 in place",
+        "fewer-steps",
+    );
+    let mut town = played(&of_abi_1(&heavy));
+    town.accepted = vec!["fewer-steps".into()];
+    assert_needs_consent(&mut town, &heavy, "ran out of its", "failing-timers");
+}
+
+#[test]
+fn a_patch_in_javascript_is_refused_if_no_rule_could_read_its_tiny_numbers() {
+    let module = migrating("super.migrate(ctx, old); this.dust = Array(3000).fill(5e-324);");
+    let outcome = played(&acting(FIELDS, EARN)).activate(0, &module, false);
+    assert!(
+        matches!(&outcome, Outcome::Illegal(why) if why.contains(r#"not load ["dust"]"#)),
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn a_patch_in_rust_drops_no_inner_field_and_leaves_a_state_that_rules_can_load() {
+    let rust = Bytes::from(test_games::module("purses"));
+    let town = |start: &str| {
+        played(&class(&format!(
+            "static tables = ['purses']; purses = {{}}; market = {{ gold: 1 }};
+            start() {{ for (let it = 0; it < 50000; it++) this.purses[it] = {{ gold: it, is_locked: false }}; {start} }}"
+        )))
+    };
+    assert_eq!(town("").activate(0, &rust, false), Outcome::Taken);
+    for (start, words, name) in [
+        ("this.market.escrow = 300;", "`market.escrow` would be dropped", "market"),
+        ("this.purses[49000].gems = 15;", "`purses.49000.gems` would be dropped", "purses"),
+        ("this.purses[7].gold = -1;", "some rows of `purses`", "purses"),
+    ] {
+        assert_needs_consent(&mut town(start), &rust, words, name);
+    }
+    let outcome =
+        town("this.map = Array(1500).fill(Array(1500).fill(7));").activate(0, &rust, false);
+    assert!(
+        matches!(&outcome, Outcome::Illegal(why) if why.contains("not load the state")),
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn the_outcome_says_which_topics_have_taken_a_patch() {
+    let tables = |version: u32| {
+        let members = format!(
+            "static version = {version}; static topics = ['lobby', 'north', 'south']; isInHand = false;
+            migrate(ctx, old) {{ if (old.isInHand) throw new Illegal('a hand is on'); }}"
+        );
+        acting(&members, "this.isInHand = !this.isInHand;")
+    };
+    for (busy, taken) in [("lobby", "north, south"), ("south", "lobby, north")] {
+        let mut town = Town::new(&tables(1));
+        town.join(1);
+        town.converge();
+        let deal = (PeerId([9; 32]), Post { topic: busy.parse().ok(), payload: ACT.into() });
+        town.order(0, &tables(2), (false, true));
+        town.work(0, usize::MAX);
+        town.wire.insert(0, deal.clone());
+        town.converge();
+        let Some((_, Outcome::Illegal(why))) = town.peers[0].outcomes.pop() else {
+            panic!("it was taken")
+        };
+        assert!(why.starts_with(&format!("{PARTLY_TAKEN}: {taken}.")), "{why}");
+        assert!(why.contains(&format!("again: {busy} (")) && why.contains("a hand is on"), "{why}");
+        town.wire.push(deal);
+        assert_eq!(town.activate(0, &tables(2), false), Outcome::Taken);
+    }
+}
+
+#[test]
+fn the_owner_signs_only_what_it_has_asked_for() {
+    let (mut world, module) = (World::new(OWNER.id()), &b"rules"[..]);
+    world.set_module([1; 32]);
+    let terms = Terms { serial: 1, module: ModuleId::of(module).0, base: None };
+    let sign = |named: &World, terms, rescue| {
+        Mandate::sign((&OWNER, Some(&world)), &draft(named, terms), (module, rescue))
+    };
+    let signed = Mandate::of_signed(&sign(&world, terms, false).unwrap()).unwrap();
+    assert!(matches!(&signed.0, Authority::Signed(it) if it.terms(&world) == Some(terms)));
+    let request = Mandate::of_request(&Mandate::request(&OWNER, module)).unwrap().0;
+    for mandate in [signed, request] {
+        assert!(mandate.check(&world, module).is_ok() && mandate.check(&world, b"other").is_err());
+    }
+    let base = Some(Base { position: Position(0), time_ms: 0, native: None, replays: false });
+    assert!(sign(&world, Terms { base, ..terms }, true).is_ok());
+    assert!(sign(&World::new(OWNER.id()), terms, false).is_err());
+    for other in [
+        Terms { base, ..terms },
+        Terms { serial: u64::MAX, ..terms },
+        Terms { module: [2; 32], ..terms },
+    ] {
+        assert!(sign(&world, other, false).is_err(), "{other:?}");
+    }
+}
+
+/// Each of its numbers is the only one like it in a game.
+fn random_value(rng: &mut Rng, depth: u32, last: &mut u64) -> Value {
+    let (kind, count) = (if depth == 0 { 0 } else { rng.u8(..3) }, rng.usize(..4));
+    let mut parts =
+        (0..count).map(|it| (format!("k{it}"), random_value(rng, depth.saturating_sub(1), last)));
+    match kind {
+        0 => {
+            *last += 1;
+            json!(*last)
+        }
+        1 => parts.by_ref().map(|it| it.1).collect(),
+        _ => Value::Object(parts.by_ref().collect()),
+    }
+}
+
+fn numbers(value: &Value) -> Vec<u64> {
+    match value {
+        Value::Array(items) => items.iter().flat_map(numbers).collect(),
+        Value::Object(members) => members.values().flat_map(numbers).collect(),
+        _ => Vec::from_iter(value.as_u64()),
+    }
+}
+
+#[test]
+fn a_random_patch_of_a_random_state_is_refused_or_keeps_every_value() {
+    const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+    const EDITS: [&str; 11] = [
+        "super.migrate(ctx, old);",
+        "this.X = old.X;",
+        "this.fresh = old.X; delete this.X;",
+        "delete this.X;",
+        "this.X = {};",
+        "old.X = {};",
+        "this.X = { wrapped: structuredClone(old.X) };",
+        "this.X = { ...Object.values(old.X ?? {}).slice(1) };",
+        "if (Array.isArray(this.X)) this.X.shift();",
+        "for (const it of Object.values(this.X ?? {})) delete it.k1;",
+        "this.X = {}; for (let at = 0; at < old.X?.length; at++) this.X[`n${at}`] = old.X[at];",
+    ];
+    let mut outcomes = [0; 2];
+    for seed in 0..150 {
+        let (mut rng, mut last) = (Rng::with_seed(seed), 0);
+        let mut declare = |rng: &mut Rng| {
+            let names = NAMES.into_iter().filter(|_| rng.u8(..5) > 0).collect::<Vec<_>>();
+            let fields =
+                Vec::from_iter(names.into_iter().map(|it| (it, random_value(rng, 2, &mut last))));
+            let tables = Vec::from_iter(
+                fields.iter().filter(|it| it.1.is_object() && rng.bool()).map(|it| it.0),
+            );
+            let text =
+                String::from_iter(fields.iter().map(|(name, value)| format!("{name} = {value};")));
+            (
+                format!("static tables = {tables:?}; {text}"),
+                fields.iter().map(|it| it.0).collect::<Vec<_>>(),
+            )
+        };
+        let ((old, old_names), (new, new_names)) = (declare(&mut rng), declare(&mut rng));
+        let deleted = rng.choice(&old_names).filter(|it| {
+            rng.bool() && new_names.contains(it) && !old.contains(&format!("\"{it}\""))
+        });
+        let act = deleted.map(|it| format!("delete this.{it};")).unwrap_or_default();
+        let edits = (0..rng.usize(..4)).map(|at| {
+            let edit =
+                if at == 0 && rng.u8(..4) > 0 { EDITS[0] } else { rng.choice(EDITS).unwrap() };
+            edit.replace('X', rng.choice(NAMES).unwrap())
+        });
+        let edits = String::from_iter(edits);
+        let migration =
+            if edits.is_empty() { edits } else { format!("migrate(ctx, old) {{ {edits} }}") };
+        let abis = rng.choice([[1, 1], [1, 2], [2, 2], [2, 2]]).unwrap();
+        let patch = format!("static version = 2; {new} {migration}");
+        let mut town = played(&of_abi(abis[0], &acting(&old, &act)));
+        let before = town.read(0, &[]);
+        let is_taken =
+            town.activate(0, &of_abi(abis[1], &acting(&patch, "")), false) == Outcome::Taken;
+        let after = town.read(0, &[]);
+        let story = format!("seed {seed}, ABIs {abis:?}: {before} became {after} by {patch}");
+        assert!(is_taken || before == after, "{story}");
+        assert!(numbers(&before).iter().all(|it| numbers(&after).contains(it)), "{story}");
+        let is_new = |it: &u64| !numbers(&before).contains(it);
+        assert!(deleted.is_none_or(|it| !numbers(&after[it]).iter().any(is_new)), "{story}");
+        outcomes[usize::from(is_taken)] += 1;
+    }
+    assert!(outcomes.iter().all(|it| *it > 30), "{outcomes:?}");
+}

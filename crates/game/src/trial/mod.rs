@@ -1,0 +1,192 @@
+//! The one check before the owner signs: what would a patch lose?
+//!
+//! It runs on a copy, at the owner's peer alone, and is never replayed. So it may change in any release, while
+//! whatever [`Replica::migrate`] refuses is fixed by the ABI.
+
+mod losses;
+mod probes;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use murmuration_module::{Field, Manifest, ModuleId, State};
+
+use self::losses::{Harm, Losses};
+use self::probes::Probes;
+use crate::game::{Game, topics_of};
+use crate::library::Halt;
+use crate::replica::{Note, Replica, Stage};
+use crate::share::Share;
+use crate::terms::Terms;
+use crate::{Outcome, inherit};
+
+/// The names of what the owner may accept besides a field.
+const FEWER_STEPS: &str = "fewer-steps";
+const FAILING_TIMERS: &str = "failing-timers";
+const SKIPPED_MIGRATION: &str = "skipped-migration";
+/// A refusal explains so many harms, and names them all.
+const MOST_EXPLAINED: usize = 8;
+
+/// What a patch is tried on.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject<'a> {
+    /// The world's beginning, or a snapshot of native rules.
+    Origin(Option<&'a Bytes>),
+    Game(&'a Game),
+}
+
+/// Tries an activation in every topic. The inner error says why it must not be signed.
+pub(crate) fn try_out(
+    stage: &mut Stage,
+    subject: Subject,
+    terms: Terms,
+    accepted: &[String],
+) -> Result<Result<(), String>, Halt> {
+    let manifest = stage.library.get(terms.module())?.module().manifest().clone();
+    let (before, after) = match subject {
+        Subject::Origin(native) => match Game::begin(stage, terms.module(), native, None)? {
+            Ok(game) => (inherited(native, terms.module(), &manifest), game),
+            Err(why) => return Ok(Err(why)),
+        },
+        Subject::Game(game) => {
+            let mut copy = game.clone();
+            copy.activate(stage, terms)?;
+            (game.replicas.iter().map(|it| Replica::clone(it)).collect(), copy)
+        }
+    };
+    for note in stage.notes.drain(..) {
+        if let Note::Activated(_, Outcome::Illegal(why)) = note {
+            return Ok(Err(why));
+        }
+    }
+    let is_first = matches!(subject, Subject::Origin(_));
+    let probes = Probes::new(stage.library, terms.module(), &manifest);
+    let mut trial = Trial { probes, manifest: &manifest, is_first, harms: BTreeMap::new() };
+    for (place, after) in after.replicas.iter().enumerate() {
+        let old = before.get(place).filter(|_| !is_first);
+        if let Some(why) = trial.probes.unloadable(old, after, before.is_empty())? {
+            return Ok(Err(format!("{why}{}", in_topic(after))));
+        }
+        before.get(place).map(|before| trial.compare(before, after)).transpose()?;
+    }
+    Ok(trial.verdict(accepted))
+}
+
+/// The replicas of a stored game before their migration.
+fn inherited(native: Option<&Bytes>, module: ModuleId, manifest: &Manifest) -> Vec<Replica> {
+    let topics = topics_of(manifest).unwrap_or_default();
+    let blank = topics.into_iter().map(|it| Replica::new(it, module, manifest)).collect();
+    let heirs = native.and_then(|it| inherit::read(it, blank, manifest).ok());
+    heirs.into_iter().flat_map(|it| it.1).map(|it| it.0).collect()
+}
+
+fn in_topic(replica: &Replica) -> String {
+    replica.topic.iter().map(|it| format!(" (in the topic {it})")).collect()
+}
+
+struct Trial<'a> {
+    probes: Probes<'a>,
+    manifest: &'a Manifest,
+    /// No module has run the game before.
+    is_first: bool,
+    /// By the name with which the owner may accept each.
+    harms: BTreeMap<String, String>,
+}
+
+impl Trial<'_> {
+    fn note(&mut self, name: &str, replica: &Replica, words: String) {
+        self.harms.entry(name.into()).or_insert_with(|| words + &in_topic(replica));
+    }
+
+    fn note_losses(&mut self, losses: Losses, replica: &Replica) {
+        for (field, (harm, path)) in losses {
+            let fate = match harm {
+                Harm::Dropped => "would be dropped",
+                Harm::Emptied => "would be emptied, or go back to its initial value",
+                Harm::Revived => "was deleted or emptied by a rule, and would come back",
+            };
+            self.note(&field, replica, format!("`{path:.200}` {fate}"));
+        }
+    }
+
+    fn compare(&mut self, before: &Replica, after: &Replica) -> Result<(), Halt> {
+        let old_module = Some(before.module()).filter(|_| !self.is_first);
+        let old = old_module.and_then(|it| self.probes.manifest(it));
+        let initial = self.probes.initial(after.module()).unwrap_or_default();
+        let old_initial = match old_module.map(|it| self.probes.initial(it)) {
+            // With that module lost, only ABI 2 can tell a new field from a deleted one.
+            Some(None) if before.record.abi() == 1 => initial.clone(),
+            known => known.flatten().unwrap_or_default(),
+        };
+        let losses = losses::between(&before.state, &after.state, [&old_initial, &initial]);
+        self.note_losses(losses, after);
+        for table in self.manifest.tables.iter().filter(|_| self.manifest.moves.is_none()) {
+            match self.probes.rewrite_rows(table, &before.state, after)? {
+                Ok(losses) => self.note_losses(losses, after),
+                Err(why) => self.note(table, after, why),
+            }
+        }
+        self.compare_rules(old.as_ref(), before, after);
+
+        let [had, has] =
+            [before.head.pools.share, Share::of(self.manifest)].map(|it| it.limits().steps);
+        if has < had {
+            let words = format!(
+                "the topics would share their steps, so a rule would have {has} in place of {had}"
+            );
+            self.harms.insert(FEWER_STEPS.into(), words);
+        }
+        if let Some(why) = self.probes.failing_timer(before, old_module, after, has < had)? {
+            self.note(FAILING_TIMERS, after, why);
+        }
+        Ok(())
+    }
+
+    /// Finds what no state shows. The `old` manifest is unknown in a stored game, and if its module is lost.
+    fn compare_rules(&mut self, old: Option<&Manifest>, before: &Replica, after: &Replica) {
+        let Manifest { abi, version, tables, declared, .. } = self.manifest;
+        let is_new_version = *version > before.head.version;
+        let was_hidden = |name: &String| {
+            old.is_some_and(|it| {
+                it.declared.methods.contains(name)
+                    || it.moves.iter().any(|it| it.contains_key(name))
+            })
+        };
+        for name in declared.methods.iter().filter(|it| !was_hidden(it)) {
+            if after.state.field(name).is_some() {
+                let words = format!(
+                    "the stored field `{name}` would hide the method or getter of that name, unless a migration deletes it"
+                );
+                self.note(name, after, words);
+            }
+        }
+        let is_list = |state: &State, name| matches!(state.field(name), Some(Field::Plain(it)) if it.starts_with('['));
+        for name in
+            tables.iter().filter(|it| *abi == 1 && is_new_version && is_list(&before.state, it))
+        {
+            let words = format!(
+                "under ABI 1 a migration would find an object in place of the array `{name}`, so build the rules with this release"
+            );
+            self.note(name, after, words);
+        }
+        let is_changed =
+            |old: &Manifest| old.abi >= 2 && old.declared.migration != declared.migration;
+        if !is_new_version && declared.migration.is_some() && old.is_some_and(is_changed) {
+            let words =
+                "`migrate` has changed, and would not run unless `static version` is raised";
+            self.harms.insert(SKIPPED_MIGRATION.into(), words.into());
+        }
+    }
+
+    fn verdict(mut self, accepted: &[String]) -> Result<(), String> {
+        self.harms.retain(|name, _| !accepted.contains(name));
+        if self.harms.is_empty() {
+            return Ok(());
+        }
+        let words = Vec::from_iter(self.harms.values().take(MOST_EXPLAINED).cloned()).join("; ");
+        let names = Vec::from_iter(self.harms.into_keys()).join(",");
+        Err(format!(
+            "{words}. Mend the rules or their migration. If that is what you want, activate with `accept`, as in `--accept {names}`"
+        ))
+    }
+}
