@@ -690,21 +690,32 @@ paths:
     post:
       operationId: activate
       summary: Have the world play by another module, as its owner
+      description: |
+        Give one of `owner_key`, `request` and `signed`. Send the key only to a peer of your own. `murmuration game activate`
+        sends a `request`, signs the `draft` that it gets, and sends that as `signed`.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [module, owner_key]
+              required: [module]
               properties:
                 module: { type: string, contentEncoding: base64, description: The file from `murmuration game build`. }
                 owner_key: { type: string, description: The text of the owner's key file. }
+                request: { type: string, contentEncoding: base64 }
+                signed: { type: string, contentEncoding: base64 }
+                accept: { type: array, items: { type: string }, description: The names of the harms that a refusal has listed. }
                 rescue: { type: boolean, description: "For a game that is stuck. The module takes effect where it stuck, and all later moves are played on it." }
       responses:
         "200":
-          description: It has had its turn. If `ok` is false, the world keeps its rules.
-          content: *turn
+          description: It has had its turn. If `ok` is false, the world keeps its rules, unless the reason lists topics that took the patch.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - { $ref: "#/components/schemas/Turn" }
+                  - { type: object, required: [draft], properties: { draft: { type: string, contentEncoding: base64 } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }

@@ -126,7 +126,9 @@ class Table:
         w = self.w
         self.version += 1
         module = base64.b64encode((w.folder / await self.build()).read_bytes()).decode()
-        body = json.dumps({"module": module, "owner_key": w.file.with_name("world.owner-key").read_text()}).encode()
+        key = w.file.with_name("world.owner-key").read_text()
+        # The migration may delete a row.
+        body = json.dumps({"module": module, "owner_key": key, "accept": ["rows"]}).encode()
         end = w.now() + RECOVERY_S
         while w.now() < end:
             if (peer := w.dice.choice(peers)).up.is_set():
