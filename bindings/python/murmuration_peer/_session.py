@@ -176,7 +176,12 @@ class Session:
         self._ask("call", {"commit": [name, value]})
 
     def activate(
-        self, owner_key: Path, module: Path, *, rescue: bool = False, accept: list[str] | None = None
+        self,
+        owner_key: Path,
+        module: Path,
+        *,
+        rescue: bool = False,
+        accept: list[str] | None = None,
     ) -> Move:
         """Has the whole world play by another module of rules, given the owner's key file.
 
