@@ -164,7 +164,7 @@ impl Succession {
     ) -> Arc<Council> {
         let seats = usize::from(self.settings.seats);
         let is_due =
-            self.is_amended || round.since(self.drawn) >= self.settings.epoch_rounds.into();
+            self.is_amended || self.age(roster, round) >= self.settings.epoch_rounds.into();
         if !self.has_enough_candidates(roster) {
             // Most voters have only just joined. Whoever is left of the council sits until they are ready.
             self.successors = None;
@@ -186,9 +186,17 @@ impl Succession {
         if self.successors.is_none() && (is_due || sitting.as_deref().is_none_or(is_worn)) {
             self.successors = Some(self.draw_anew(roster, round, chain));
         }
-        let is_warm = round.since(self.drawn) >= WARM_UP_ROUNDS;
+        let is_warm = self.age(roster, round) >= WARM_UP_ROUNDS;
         let successors = self.successors.take_if(|_| is_warm || sitting.is_none());
         successors.or(sitting).expect("successors are drawn when no council remains")
+    }
+
+    /// The periods since the last draw, at the end of a term. From version 4 a council by lot counts them in whole
+    /// terms, since one early end would otherwise add a term to its epoch, and another to its successors' warm-up.
+    fn age(&self, roster: &Roster, round: Round) -> u64 {
+        let is_rounded = self.version >= LedgerVersion::V4 && self.is_by_lot(roster);
+        let periods = round.since(self.drawn);
+        if is_rounded { (periods + WINDOW / 2) / WINDOW * WINDOW } else { periods }
     }
 
     /// Draws with a new seed, which is the `chain` of `round`.

@@ -168,6 +168,11 @@ impl Gateway {
         (self.has_news, self.send_at) = (true, Some(now));
     }
 
+    /// Whether a later version of the ledger would turn some clients away.
+    pub fn takes_older_clients(&self) -> bool {
+        self.version < VERSION
+    }
+
     /// Says which version the member's ledger has. Clients must say hello again if that turns older ones away.
     pub fn handle_ledger_version(&mut self, ledger: LedgerVersion) {
         let needed = match ledger {

@@ -101,7 +101,7 @@ fn a_gateway_that_changes_any_number_in_its_replies_only_delays_a_client() {
 #[test]
 fn a_client_of_one_topic_reads_across_its_worlds_move_from_version_0() {
     let mut town = Town::of(0);
-    town.found_in_version_0();
+    town.found_in(LedgerVersion::V0);
     for _ in 0..200 {
         let post = Post { topic: ore(), payload: "a bid".into() };
         _ = town.houses[0].peer.publish(town.now, post, None, false);

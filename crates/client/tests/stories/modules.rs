@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::Phase;
 use murmuration_chain::types::rng::Rng;
+use murmuration_chain::types::{LedgerVersion, Phase};
 use murmuration_client::Start;
 use murmuration_client::wire::{Object, Reply};
 
@@ -93,11 +93,11 @@ fn a_client_on_a_narrow_line_gets_a_module_in_about_the_time_that_its_line_needs
 }
 
 #[test]
-fn a_gateway_of_a_world_with_a_module_names_a_version_that_clients_with_native_rules_refuse() {
+fn a_gateway_turns_away_clients_with_native_rules_and_from_ledger_version_4_those_of_abi_1() {
     let mut town = Town::of(0);
     town.world.set_module(blake3::hash(&module()).into());
-    town.add_member();
-    town.run(5.0);
+    town.found_in(LedgerVersion::V3);
+    town.run_until(|it| it.houses[0].peer.present_mark().is_some());
     let versions = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
     let seen = versions.clone();
     town.houses[0].lie = Some(Box::new(move |reply| {
@@ -107,4 +107,8 @@ fn a_gateway_of_a_world_with_a_module_names_a_version_that_clients_with_native_r
     let player = town.join_for_ore(Start::Recent);
     town.run_until(|it| it.players[player].client.status().phase == Phase::Live);
     assert_eq!(*versions.borrow(), [3]);
+    town.run_until(|it| it.houses[0].peer.status(it.now).ledger_version == LedgerVersion::V4);
+    town.run(5.0);
+    assert_eq!(*versions.borrow(), [3, 4]);
+    assert_eq!(town.players[player].client.status().phase, Phase::Live);
 }

@@ -144,7 +144,7 @@ fn a_client_of_one_topic_fetches_only_its_part_of_a_snapshot() {
 #[test]
 fn a_client_of_one_topic_is_greeted_anew_when_its_world_moves_to_version_2() {
     let mut town = Town::of(0);
-    town.found_in_version_0();
+    town.found_in(LedgerVersion::V0);
     let version = |town: &Town| town.houses[0].peer.status(town.now).ledger_version;
     town.run_until(|it| it.houses[0].peer.present_mark().is_some());
     let player = town.join_for_ore(Start::Recent);

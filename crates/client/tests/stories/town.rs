@@ -209,9 +209,9 @@ impl Town {
         self.add_member_with(Vec::new())
     }
 
-    /// Founds the world as the last release did.
-    pub fn found_in_version_0(&mut self) {
-        self.add_member_with(self.first_log(LedgerVersion::V0))
+    /// Founds the world as an earlier release did.
+    pub fn found_in(&mut self, version: LedgerVersion) {
+        self.add_member_with(self.first_log(version))
     }
 
     /// A world of one member, whose move from ledger version 1 is fixed for a round that no test reaches.

@@ -238,7 +238,15 @@ impl Server {
 
     fn on_news(&mut self, news: News) {
         match news {
-            News::Block(block) => self.gateway.handle_block(self.state.now(), &block),
+            News::Block(block) => {
+                // An older client must be gone before the first round that it would misread.
+                if self.gateway.takes_older_clients()
+                    && let Some(ledger) = lock(&self.state.peer).ledger()
+                {
+                    self.gateway.handle_ledger_version(ledger.version());
+                }
+                self.gateway.handle_block(self.state.now(), &block)
+            }
             News::SignedHead(head) => self.gateway.handle_signed_head(self.state.now(), head),
         }
     }
