@@ -91,8 +91,8 @@ impl Replica {
     }
 
     /// Takes the steps that a move has used beyond what the pools offered.
-    pub fn spend_spare(&mut self, replay: Replaying, steps: u64) {
-        if steps > 0 {
+    pub fn spend_spare(&mut self, steps: u64) {
+        if let Some(replay) = self.replay().filter(|_| steps > 0) {
             let spare_steps = replay.spare_steps.saturating_sub(steps);
             self.record.put_replaying(&Replaying { spare_steps, ..replay });
         }

@@ -13,7 +13,6 @@ use crate::envelope::{Body, pack, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
 use crate::news::{FAILED, PUT_OFF};
 use crate::record::{Player, Record};
-use crate::replaying::Replaying;
 use crate::share::Share;
 use crate::terms::Terms;
 use crate::{Cursor, News, Outcome, fitness};
@@ -245,8 +244,8 @@ impl Replica {
         let outcome = match body {
             Body::Move(_) if turn.is_none() && self.has_had_turn(event) => return Ok(()),
             Body::Move(json) => {
-                let spare = replay.filter(|it| it.spares(turn.is_none().then_some(&json)));
-                let ran = self.try_move(stage, (id, &mut player), Rule::Move(&json), spare)?;
+                let is_spared = replay.is_some_and(|it| it.spares(turn.is_none().then_some(&json)));
+                let ran = self.try_move(stage, (id, &mut player), Rule::Move(&json), is_spared)?;
                 match (&ran, turn, replay) {
                     // In a replay it is refused instead, so that the player's later moves have their turns.
                     (None, Some(turn), None) => {
@@ -282,8 +281,8 @@ impl Replica {
         let (id, time) = (event.id.broadcaster, Duration::from_millis(self.head.time_ms));
         for bids in self.record.awaiting_deposit(event, time) {
             let name = bids.terms.name.clone();
-            let spare = self.replay().filter(|it| it.spares(None));
-            let ran = self.try_move(stage, (id, &mut player), Rule::Committed(&name), spare)?;
+            let is_spared = self.replay().is_some_and(|it| it.spares(None));
+            let ran = self.try_move(stage, (id, &mut player), Rule::Committed(&name), is_spared)?;
             let is_final = ran.is_some();
             let json = serde_json::to_vec(&("committed", name)).expect("names have JSON");
             if self.conclude_move(stage, event, json.into(), ran) == Outcome::Taken {
@@ -302,12 +301,12 @@ impl Replica {
         stage: &mut Stage,
         (id, player): (PeerId, &mut Player),
         rule: Rule,
-        spare: Option<Replaying>,
+        is_spared: bool,
     ) -> Result<Option<Ran>, Halt> {
-        if let Some(replay) = spare {
+        if is_spared {
             let offered = self.offer(Some(id)).steps();
             let ran = self.run(stage, rule, (Some(id), Some(id)), Grant::Whole)?;
-            ran.iter().for_each(|it| self.spend_spare(replay, it.steps.saturating_sub(offered)));
+            ran.iter().for_each(|it| self.spend_spare(it.steps.saturating_sub(offered)));
             return Ok(ran);
         }
         if self.head.time_ms < player.rests_until_ms || (stage.world.presence && !player.has_joined)

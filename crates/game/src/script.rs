@@ -290,6 +290,7 @@ impl Replay {
             .as_ref()
             .and_then(|it| Some(self.library.get(it.module()).ok()?.module().clone()));
         View {
+            is_level: true,
             before_timers: game.before_timers(self.topic.as_ref()),
             replica,
             module,

@@ -20,6 +20,7 @@ pub struct View {
     pub(crate) position: Position,
     pub(crate) rescued_at: Position,
     pub(crate) time: Duration,
+    pub(crate) is_level: bool,
 }
 
 impl View {
@@ -42,6 +43,12 @@ impl View {
     /// The world's time, as far as it has got.
     pub fn time(&self) -> Duration {
         self.time
+    }
+
+    /// Whether it is no older than any state that its peer has had before, unless a recovery has given that up.
+    #[doc(hidden)]
+    pub fn is_level(&self) -> bool {
+        self.is_level
     }
 
     /// The hash of the state, the timers and all else that peers agree on, as its position left them. It is the same at

@@ -105,6 +105,21 @@ fn it_is_guarded_like_the_daemons_and_every_command_works_on_it() {
     assert!(serve(&node, Access::default()).is_err());
 }
 
+#[test]
+fn its_state_does_not_go_back_when_the_program_opens_another_session() {
+    let world = World::with_market("--friends");
+    let node = start(&world, "server", None);
+    let serving = serve(&node, Access::default()).unwrap();
+    let (api, program) = (client(&node, &serving).live(), Program::open(&node, None));
+    (0..400).for_each(|_| program.play(json!(["count"])));
+    eventually("it has them all", || {
+        (api.state("path=turns").json()["value"] == 400).then_some(())
+    });
+    drop(program);
+    let _program = Program::open(&node, None);
+    assert_eq!(api.state("path=turns").ok()["value"], 400);
+}
+
 /// The API comes and goes, and so do the program's session and its peer. The daemon beside it is the witness.
 #[test]
 fn whatever_restarts_it_shows_the_worlds_state_and_skips_no_news_unsaid() {

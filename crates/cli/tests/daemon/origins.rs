@@ -1,4 +1,4 @@
-//! Where a daemon's game begins after a restart, and where a rescue does.
+//! Where a daemon's game begins after a restart, when it answers again, and where a rescue begins.
 
 use std::fs;
 
@@ -161,4 +161,58 @@ fn a_restarted_peer_reveals_its_bid_although_its_game_is_not_ready() {
     });
     world.succeeds("game activate market.wasm --data host");
     assert_eq!(host.playing().state("path=bids").ok()["value"], json!([70]));
+}
+
+#[test]
+fn after_a_restart_the_state_has_every_timer_that_it_had_and_news_from_now_on_has_no_old_move() {
+    let world = World::with_market("--friends");
+    let mut host = world.found("host").playing();
+    world.build("fast", &MARKET.replace(r#"after(100, "tick")"#, r#"after(1, "tick")"#));
+    world.succeeds("game activate fast.wasm --data host");
+    host.count_up_to(400);
+    host.play(json!(["tick"]));
+    let mut turns = eventually("it has ticked", || host.turns().as_u64().filter(|it| *it > 3000));
+    for plot in 0..2 {
+        drop(host);
+        host = world.start("host", "--found");
+        if plot == 1 {
+            let mut news = host.news("");
+            host.play(json!(["claim", plot]));
+            assert_eq!(news.find(|it| it["type"] == "move").unwrap()["value"], json!(["claim", 1]));
+        }
+        let before = std::mem::replace(&mut turns, host.turns().as_u64().unwrap());
+        assert!(turns >= before, "{turns} after {before}");
+    }
+}
+
+#[test]
+fn a_daemon_with_an_old_or_empty_disk_answers_only_once_it_has_caught_up() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let host =
+        world.friend("host", "host --game market.wasm --round-ms 50 --voters host").playing();
+    let names = ["sound", "restored", "emptied"];
+    let start = |name| world.friend(name, "join");
+    drop(names.map(|it| world.guest(it, "host").playing()));
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-R")
+            .args(["restored", "backup"].map(|it| world.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    drop(names.map(|it| start(it).playing()).map(|it| it.play(json!(["count"]))));
+    fs::remove_dir_all(world.path("restored")).unwrap();
+    fs::rename(world.path("backup"), world.path("restored")).unwrap();
+    fs::remove_dir_all(world.path("emptied/log")).unwrap();
+
+    host.process.signal("STOP");
+    let [sound, restored, emptied] = names.map(start);
+    assert!(sound.turns().as_u64() >= Some(1));
+    for peer in [&restored, &emptied] {
+        peer.get("/v1/state").is_error(503, "game_waits", "not ready");
+    }
+    host.process.signal("CONT");
+    assert_eq!([restored.turns(), emptied.turns()], [3, 3]);
 }

@@ -62,7 +62,12 @@ impl Page {
             let post = Post { topic: ore(), payload: r#"["bid"]"#.into() };
             town.houses[0].peer.publish(town.now, post, None, false).unwrap();
         }
-        town.run(1.0);
+        self.quiet(1.0)
+    }
+
+    fn quiet(&mut self, seconds: f64) -> String {
+        let town = &mut self.town;
+        town.run(seconds);
         let news = self.game.call(&mut town.players[0].client, town.now, r#""update""#).unwrap();
         let time = news.split(r#""time_ms":"#).nth(1).unwrap().split([',', '}']).next().unwrap();
         self.time_ms = time.parse().unwrap();
@@ -96,12 +101,15 @@ impl Page {
         })
     }
 
-    /// Publishes the owner's rescue by the same module, from a position.
-    fn rescue(&mut self, base: u64) {
+    /// Publishes the owner's activation of a module, which is a rescue if it has a base.
+    fn activate(&mut self, module: &Bytes, base: Option<u64>) {
         let town = &mut self.town;
-        let mut items = town.players[1].items.iter().map(|it| &it.1);
-        let time_ms = items.find(|it| it.place.position.0 == base).unwrap().time.as_millis() as u64;
-        let terms = (1_u64, town.world.module().unwrap(), Some((base, time_ms, None::<u8>, true)));
+        let base = base.map(|base| {
+            let mut items = town.players[1].items.iter().map(|it| &it.1);
+            let time = items.find(|it| it.place.position.0 == base).unwrap().time;
+            (base, time.as_millis() as u64, None::<u8>, true)
+        });
+        let terms = (1_u64, ModuleId::of(module).0, base);
         let statement = ("murmuration activate module", town.world.id(), terms);
         let signature = owner().sign(&postcard::to_stdvec(&statement).unwrap());
         let envelope = (*b"\xfe\x01\0\0\0\x01", u32::MAX - 1, signature, terms, signature);
@@ -139,10 +147,43 @@ fn a_page_that_agrees_plays_on_and_one_that_differs_is_told_and_keeps_its_state(
 fn a_page_that_a_rescue_has_cured_is_told_of_the_next_desync() {
     let mut page = Page::open(false);
     assert!(page.seal(2000, "other".into()));
-    page.rescue(2000);
+    page.activate(&MODULES[0], Some(2000));
     assert!((0..200).any(|_| page.second().contains(r#""is_ready":true"#)));
     let position = page.town.houses[0].peer.status(page.town.now).position;
     assert!(page.seal(position.0, "yet another".into()));
+}
+
+/// The same rules in another file.
+fn patch() -> Bytes {
+    [&MODULES[0][..], b"\0\x02\x01x"].concat().into()
+}
+
+#[test]
+fn a_patch_whose_module_is_slow_to_come_is_no_recovery() {
+    let mut page = Page::open(false);
+    let wait = |page: &mut Page| String::from_iter((0..50).map(|_| page.quiet(0.1)));
+    wait(&mut page);
+    page.activate(&patch(), None);
+    assert!(wait(&mut page).contains(r#""cause":"rules""#));
+    page.town.houses[0].module = Some(patch());
+    let news = String::from_iter((0..4).map(|_| wait(&mut page)));
+    assert!(news.contains(r#""type":"patched""#) && !news.contains("recovery"), "{news:.2000}");
+}
+
+#[test]
+fn a_page_that_waits_for_a_patchs_module_on_its_way_to_the_present_is_not_ready() {
+    let mut page = Page::open(false);
+    page.activate(&patch(), None);
+    page.town.run(2.0);
+    let client = &mut page.town.players[0].client;
+    client.restart(page.town.now, Start::Snapshot(Position(0)));
+    page.game =
+        ClientSession::open(client, &identity(50), "{}", None, [0; 32], Module::load).unwrap();
+    let news = String::from_iter((0..200).map(|_| page.quiet(0.1)));
+    assert!(
+        news.contains(r#""cause":"rules""#) && !news.contains(r#""type":"ready""#),
+        "{news:.2000}"
+    );
 }
 
 #[test]

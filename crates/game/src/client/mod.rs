@@ -11,7 +11,7 @@ use murmuration_client::{self as client, Bookmark, Client, Ended, Item, Output, 
 use murmuration_module::ModuleId;
 
 use self::audit::Audit;
-use crate::engine::{Dispute, Input, Link, Rival, Start};
+use crate::engine::{Dispute, Input, Link, Reached, Rival, Start};
 use crate::game::{FAR_BEHIND, Game, offer_of};
 use crate::replica::Stage;
 use crate::{GameError, Wait};
@@ -178,7 +178,7 @@ impl Link for Visitor<'_> {
         }
     }
 
-    fn has_caught_up(&self, _: Position, is_idle: bool) -> bool {
+    fn has_caught_up(&self, _: Reached, is_idle: bool) -> bool {
         is_idle && self.client.status().phase == Phase::Live
     }
 

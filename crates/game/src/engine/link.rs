@@ -36,6 +36,13 @@ pub(crate) enum Input {
     GivenUp,
 }
 
+/// How far a game or a peer has got. Timers take no position, so the time counts too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Reached {
+    pub position: Position,
+    pub time: Duration,
+}
+
 /// The world's agreed snapshot, as a game that is stuck before it finds it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[cfg_attr(not(feature = "member"), expect(dead_code, reason = "only a member looks for one"))]
@@ -76,8 +83,8 @@ pub(crate) trait Link {
     /// Why it is not live, unless it is.
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError>;
 
-    /// Whether a game that has read up to a position, and perhaps all that there was, has caught up with it.
-    fn has_caught_up(&self, position: Position, is_idle: bool) -> bool;
+    /// Whether a game that has got so far, and has perhaps taken all that there was, has caught up with it.
+    fn has_caught_up(&self, reached: Reached, is_idle: bool) -> bool;
 
     /// Begins to fetch a module in place of any other, or gives it.
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError>;

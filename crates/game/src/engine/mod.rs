@@ -34,7 +34,7 @@ use crate::screen::{Batch, Desk, Opening, Part};
 use crate::snapshot::Clock;
 use crate::{GameError, News, Outcome, View, Wait, lock};
 
-pub(crate) use self::link::{Ahead, Dispute, Input, Link, Rival, Start};
+pub(crate) use self::link::{Ahead, Dispute, Input, Link, Reached, Rival, Start};
 #[cfg(feature = "member")]
 pub(crate) use self::patching::Order;
 pub(crate) use self::stuck::Rescue;
@@ -71,6 +71,8 @@ pub(crate) struct Engine {
     /// The place of the last item that it has taken, and the world's time as far as it has got.
     place: Bookmark,
     time: Duration,
+    /// How far its peer's game has been before. With none it cannot tell, and is level only once it is ready.
+    pub shown: Option<Reached>,
     /// The next item, while timers fire or a module is fetched.
     item: Option<Item>,
     /// The activations that take effect before their own positions, in order.
@@ -131,6 +133,7 @@ impl Engine {
             origin: Clock::default(),
             place: Bookmark::default(),
             time: Duration::ZERO,
+            shown: None,
             item: None,
             rescues: Vec::new(),
             awaited: None,
@@ -207,7 +210,10 @@ impl Engine {
         };
         let module = self.library.get(replica.module()).ok()?.module().clone();
         let time = self.time.max(Duration::from_millis(game.time_ms));
+        let reached = Reached { position: game.clock.position, time: self.time };
+        self.shown = self.shown.map(|it| it.max(reached));
         Some(View {
+            is_level: self.shown == Some(reached),
             before_timers: game.before_timers(self.topic.as_ref()),
             replica: Some(replica),
             module: Some(module),
@@ -318,7 +324,11 @@ impl Engine {
     /// Does all that is not tied to one item.
     fn review(&mut self, link: &mut dyn Link, is_idle: bool) -> Result<(), GameError> {
         self.skip_ahead(link);
-        let has_caught_up = self.note_wait(link)? && link.has_caught_up(self.furthest(), is_idle);
+        // A game that is stuck fires no timers, and one that waits for a module has more to take.
+        let time = if matches!(self.mode, Mode::Stuck(_)) { Duration::MAX } else { self.time };
+        let reached = Reached { position: self.furthest(), time };
+        let is_drained = is_idle && self.awaited.is_none();
+        let has_caught_up = self.note_wait(link)? && link.has_caught_up(reached, is_drained);
         // A page may have adopted moves that have had their turn.
         if self.has_entered && lock(&self.desk.player.outbox).judged_at.is_none() {
             self.settle(link)?;
@@ -333,6 +343,7 @@ impl Engine {
             return Err(OTHER_HISTORY);
         }
         if is_current && self.sender.is_none() {
+            self.shown = Some(reached);
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
             self.dealer = link.dealers_seed().map(|it| Dealer::new(self.desk.player.id, it));

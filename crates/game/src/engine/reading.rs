@@ -83,6 +83,7 @@ impl Engine {
             "the world has given up some moves, so this game is going back".into(),
         );
         self.rescues.clear();
+        self.shown = None;
         #[cfg(feature = "member")]
         self.send_whole_patch_again();
         self.restart(link, Start::Newest);

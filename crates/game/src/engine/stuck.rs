@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::{Position, World};
-use murmuration_client::Delivery;
+use murmuration_client::{Bookmark, Delivery};
 use murmuration_module::ModuleId;
 
 use super::{Ahead, Dispute, Engine, Held, Link, Mode, Start};
@@ -152,7 +152,9 @@ impl Engine {
             if self.library.has(id) {
                 self.mode = std::mem::replace(&mut *stuck.before, Mode::Opening);
                 (self.item, self.awaited) = (None, None);
-                link.restart(Start::After(self.place));
+                // An earlier time than that of its timers would look like a recovery.
+                let time_ms = if let Held::Game(game) = &self.held { game.time_ms } else { 0 };
+                link.restart(Start::After(Bookmark { time_ms, ..self.place }));
                 return Ok(true);
             }
         }

@@ -22,7 +22,7 @@ use super::saver::{Due, Saver, keep, keep_sealed};
 use super::signal::Delay;
 use super::tentative::Guesses;
 use super::{Shared, TICK, repair};
-use crate::engine::{Ahead, Dispute, Input, Link, Rival, Start};
+use crate::engine::{Ahead, Dispute, Input, Link, Reached, Rival, Start};
 use crate::envelope::{Body, Turn, wrap};
 use crate::game::{FAR_BEHIND, Game, offer_of};
 use crate::member::saver::ASK_AGAIN;
@@ -54,8 +54,8 @@ pub(super) struct Member {
     source: Source,
     lookout: Lookout,
     states: BoxStream<'static, (Phase, Cause)>,
-    /// While the peer is live, the position at which the game has caught up. Or else why it waits.
-    goal: Result<Position, (Wait, String)>,
+    /// While the peer is known to be live, where the game has caught up. Or else why it waits.
+    goal: Result<Option<Reached>, (Wait, String)>,
     /// What the game has yet to hear of.
     trouble: Option<Stopped>,
     module: Option<(ModuleId, Pending<Result<Bytes, Stopped>>)>,
@@ -82,6 +82,12 @@ enum Source {
     Stream(Box<Subscription>),
     /// It has said that something was given up, and waits for a restart.
     GivenUp,
+}
+
+pub(super) fn reached_by(node: &Node) -> Reached {
+    // In this order the time is never that of a round whose events the position lacks.
+    let time = node.time();
+    Reached { position: node.place().position, time }
 }
 
 fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
@@ -119,7 +125,7 @@ impl Member {
             source: Source::Searching(search(node.clone(), Start::Newest, has_played).boxed()),
             lookout: Lookout::default(),
             states: states_of(&node),
-            goal: Ok(Position(u64::MAX)),
+            goal: Ok(None),
             trouble: None,
             module: None,
             spreading: None,
@@ -159,16 +165,13 @@ impl Member {
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
         self.source = Source::Stream(stream.into());
-        self.goal
-            .iter_mut()
-            .filter(|it| it.0 < u64::MAX)
-            .for_each(|it| *it = self.node.place().position);
+        self.goal.iter_mut().flatten().for_each(|it| *it = reached_by(&self.node));
     }
 
     /// A lost gap up to the world's newest snapshot, if the game has opened far behind that.
     fn shortcut(&mut self) -> Option<Item> {
         let Source::Stream(stream) = &self.source else { return None };
-        let is_live = self.goal.as_ref().is_ok_and(|it| it.0 < u64::MAX);
+        let is_live = matches!(self.goal, Ok(Some(_)));
         self.shortcut_at.filter(|it| is_live || *it <= Instant::now())?;
         self.shortcut_at = (!is_live).then(|| Instant::now() + TICK);
         let (after, through) = (stream.position(), self.node.status().sealed_snapshot?.position);
@@ -187,7 +190,7 @@ impl Member {
                 let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing);
                 let repair = repair::repair(self.node.clone(), self.shared.restarts.clone());
                 self.source = Source::Repairing(stored.then(|_| repair).boxed());
-                (self.states, self.goal) = (stream::pending().boxed(), Ok(Position(u64::MAX)));
+                (self.states, self.goal) = (stream::pending().boxed(), Ok(None));
                 (self.module, self.keeping, self.trouble) = (None, None, None);
             }
             Stopped::GivenUp(GivenUp { needs_repair: false, .. })
@@ -317,7 +320,7 @@ impl Link for Member {
             self.states.poll_next_unpin(&mut Context::from_waker(&self.waker))
         {
             self.goal = match phase {
-                Phase::Live => Ok(self.node.place().position),
+                Phase::Live => Ok(Some(reached_by(&self.node))),
                 Phase::Holding => Err((Wait::Holding, self.node.status().reason)),
                 Phase::Joining | Phase::CatchingUp => {
                     Err((Wait::Joining, self.node.status().reason))
@@ -325,16 +328,16 @@ impl Link for Member {
                 Phase::Diverged => {
                     let stands = self.node.status().stands_through.ok_or(Stopped::Diverged)?;
                     self.trouble = Some(GivenUp { stands, needs_repair: true }.into());
-                    Ok(Position(u64::MAX))
+                    Ok(None)
                 }
-                _ => Ok(Position(u64::MAX)),
+                _ => Ok(None),
             };
         }
         Ok(self.goal.clone().err())
     }
 
-    fn has_caught_up(&self, position: Position, _: bool) -> bool {
-        self.goal.as_ref().is_ok_and(|goal| *goal <= position)
+    fn has_caught_up(&self, reached: Reached, _: bool) -> bool {
+        matches!(self.goal, Ok(Some(goal)) if goal <= reached)
     }
 
     fn has_spread(&mut self, offer: murmuration_chain::types::BlobOffer) -> bool {

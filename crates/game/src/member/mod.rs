@@ -30,7 +30,7 @@ pub(crate) use self::repair::Restarts;
 pub use self::retell::Retelling;
 pub use self::session::JsonSession;
 pub(crate) use self::signal::Signal;
-use crate::engine::{Engine, Manner, Order};
+use crate::engine::{Engine, Manner, Order, Reached};
 use crate::game::Game;
 use crate::outbox::Outbox;
 use crate::screen::Desk;
@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     /// It changes after a repair.
     node: Mutex<Node>,
     topic: Option<Topic>,
+    /// How far an earlier session may have shown the game, if the peer can tell.
+    shown: Option<Reached>,
     /// Once the outbox is open, whether the folder had had a session before.
     has_played: Mutex<Option<bool>>,
     /// Wakes the thread.
@@ -114,6 +116,7 @@ impl Shared {
         let manner =
             Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);
+        engine.shown = self.shown;
         while !self.is_closed() && lock(&self.desk.tray).ended.is_none() {
             let seen = self.work.count();
             for order in orders.try_iter() {

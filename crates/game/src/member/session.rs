@@ -67,12 +67,14 @@ impl JsonSession {
         getrandom::fill(&mut random).expect("the operating system provides random bytes");
         let mut screen = Screen::new(player, &opening, random);
         let (has_played, work, news, is_closed, is_repairing) = Default::default();
+        let shown = node.has_all_it_delivered().then(|| super::link::reached_by(&node));
         let (desk, node, topic) = (screen.desk.clone(), node.into(), opening.topic.clone());
         let (orders, inbox) = mpsc::channel();
         let shared = Arc::new(Shared {
             desk,
             node,
             topic,
+            shown,
             has_played,
             work,
             news,
@@ -132,6 +134,7 @@ impl JsonSession {
             position: game.clock.position,
             rescued_at: game.clock.rescued_at,
             time: Duration::from_millis(game.time_ms),
+            is_level: self.view().is_level,
         })
     }
 

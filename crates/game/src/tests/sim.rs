@@ -138,8 +138,8 @@ impl Link for Wire<'_> {
         Ok(None)
     }
 
-    fn has_caught_up(&self, position: Position, _: bool) -> bool {
-        position.0 as usize == self.town.log.len()
+    fn has_caught_up(&self, reached: crate::engine::Reached, _: bool) -> bool {
+        reached.position.0 as usize == self.town.log.len()
     }
 
     fn module(&mut self, id: ModuleId) -> Result<Option<Bytes>, GameError> {

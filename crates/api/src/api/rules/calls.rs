@@ -89,9 +89,7 @@ impl Api {
         self.require_module()?;
         self.consult(|board| {
             let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
-            let is_back =
-                board.view.module().is_some() && board.view.position() >= self.game.resumed_at;
-            (is_sound && is_back).then(|| (board.view.clone(), board.feed.cursor()))
+            (is_sound && board.view.is_level()).then(|| (board.view.clone(), board.feed.cursor()))
         })
         .await
     }

@@ -40,7 +40,7 @@ pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Respons
     let (room, board) = (api.memory.lasting(2 * CHUNK_BYTES)?, api.game.board.clone());
     let reading = api.consult(|board| match after {
         Some(cursor) => Some(Reading::after(cursor, allow_gaps)),
-        None => board.view.module().map(|_| board.feed.tail(allow_gaps)),
+        None => board.view.is_level().then(|| board.feed.tail(allow_gaps)),
     });
     let reading = reading.await?;
     let chunks = stream::unfold((board, reading, api.node.clone(), room), async |mut stream| {

@@ -108,8 +108,6 @@ pub(crate) struct Runner {
     pub(super) orders: mpsc::Sender<Order>,
     /// Each is noted before the board has its news.
     pub(super) outcomes: Arc<Outcomes>,
-    /// How far the peer had got before. An earlier run may have shown the state of that position.
-    pub(super) resumed_at: Position,
     is_founded_with_module: bool,
     /// Its folder has a module, which the world may have been given later.
     has_kept_one: bool,
@@ -155,14 +153,7 @@ impl Runner {
     ) -> Self {
         let is_founded_with_module = node.world().module().is_some();
         let has_kept_one = murmuration::has_modules(&node.options().data_dir);
-        Self {
-            board,
-            orders,
-            outcomes: Outcomes::of(node),
-            resumed_at: node.place().position,
-            is_founded_with_module,
-            has_kept_one,
-        }
+        Self { board, orders, outcomes: Outcomes::of(node), is_founded_with_module, has_kept_one }
     }
 
     /// Whether the world plays by a module, as far as this peer knows.
