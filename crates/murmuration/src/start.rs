@@ -16,7 +16,7 @@ use crate::disk::disk_thread::DiskHandle;
 use crate::disk::start::{self, Opened};
 use crate::disk::timed::Timed;
 use crate::disk::watermark::WatermarkFile;
-use crate::disk::{handovers, way_back};
+use crate::disk::{handovers, spent_keys, way_back};
 use crate::driver::{Driver, Inputs};
 use crate::net::Socket;
 use crate::net::forwarder::{Forwarder, Leases};
@@ -177,6 +177,7 @@ impl Node {
         }
         noted.checkpoint.into_iter().for_each(|id| peer.recall_checkpoint(id));
         handovers::recall(&mut peer, &options.data_dir);
+        peer.recall_spent_keys(&spent_keys::read(&options.data_dir)?);
         let mut synced = LogIndex(0);
         if founds {
             synced = start::found(&options, &mut peer, &mut dir, &mut log, has_run_here)?;

@@ -283,3 +283,49 @@ fn calls_are_read_and_refusals_explained_while_other_requests_wait_for_a_starved
     assert!(brake.is_on.swap(false, SeqCst), "a call waited for the core");
     assert!(response(&waiting[0]).contains("joining"));
 }
+
+/// A timer on which ten minutes pass in a few seconds.
+struct Hurried(Instant);
+
+impl Timer for Hurried {
+    fn time_at(&self, instant: Instant) -> Time {
+        Time(0) + instant.duration_since(self.0) * 100
+    }
+
+    fn instant_of(&self, time: Time) -> Instant {
+        self.0 + time.since(Time(0)) / 100
+    }
+}
+
+#[test]
+fn a_key_that_was_dropped_before_a_restart_makes_no_second_event() {
+    let (world, runtime) =
+        (World::with("--round-ms 1000"), tokio::runtime::Runtime::new().unwrap());
+    let start = || {
+        let file = WorldFile::load(&world.path("world")).unwrap();
+        let mut options = Options::new(file, world.path("a"));
+        (options.found, options.listen) = (true, "127.0.0.1:0".parse().unwrap());
+        let seams = Seams { timer: Some(Box::new(Hurried(Instant::now()))), ..Seams::default() };
+        runtime.block_on(Node::spawn_with(options, seams)).unwrap()
+    };
+    let publish = |node: &Node, key: &str| {
+        eventually("it is accepted", || node.publish_with_key("pay", key.as_bytes()).wait().ok())
+    };
+    let node = start();
+    publish(&node, "first");
+    let others = (0..1100).map(|it| node.publish_with_key("pay", it.to_string().as_bytes()));
+    for (key, call) in Vec::from_iter(others).into_iter().enumerate() {
+        call.wait().unwrap_or_else(|_| publish(&node, &key.to_string()));
+    }
+    eventually("a checkpoint lacks the first key", || {
+        _ = node.publish(vec![0; 16_000]).wait();
+        world.path("a/spent-keys").exists().then_some(())
+    });
+    publish(&node, "last");
+    node.stop().wait();
+
+    let node = start();
+    publish(&node, "new");
+    let retry = node.publish_with_key("pay", b"first").wait();
+    assert!(matches!(retry, Err(murmuration::PublishError::Unknown)), "{retry:?}");
+}

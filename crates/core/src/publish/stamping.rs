@@ -24,6 +24,7 @@ use crate::publish::tenders::{self, Bidder, Placer, TENDER_ROOM};
 use crate::replica::Replica;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
+use crate::store::spent_keys::SpentKeys;
 use crate::timeouts;
 use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
@@ -116,6 +117,10 @@ impl Publishing {
 
     pub fn keys(&self) -> &IdempotencyKeys {
         &self.publisher.keys
+    }
+
+    pub fn spent_keys(&mut self) -> &mut SpentKeys {
+        &mut self.publisher.keys.spent
     }
 
     /// The calls that are open.

@@ -7,4 +7,5 @@ pub(crate) mod record;
 mod repeated_keys;
 pub(crate) mod rewind;
 pub(crate) mod sequences;
+pub(crate) mod spent_keys;
 mod terse;

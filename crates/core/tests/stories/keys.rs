@@ -475,17 +475,38 @@ fn a_key_that_has_expired_is_known_to_be_forgotten() {
     assert_eq!(doubts(&mut village), [true, false, false]);
 }
 
-#[test]
-#[should_panic(expected = "a late retry has made a second event")]
-fn known_issue_a_retry_that_says_nothing_of_its_first_call_repeats_a_forgotten_key() {
+/// A key is delivered and then dropped, something happens to its peer, and it is retried with no position.
+fn retry_late(meanwhile: impl FnOnce(&mut Village)) {
     let mut village = Village::of(3);
     let first = village.call("pay").unwrap();
     assert!(village.use_keys(0..2000));
     village.run(700.0);
+    meanwhile(&mut village);
     assert!(
         village.call("pay").is_none_or(|it| it == first),
         "a late retry has made a second event"
     );
+    assert_eq!(village.fate("pay", u64::MAX), KeyFate::Unknown);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+}
+
+fn restart_past_a_checkpoint(village: &mut Village, has_spent_keys: bool) {
+    village.grow(140);
+    village.cut_power(CALLER);
+    village.houses[CALLER].spent_keys.retain(|_| has_spent_keys);
+    village.come_back();
+}
+
+#[test]
+fn a_retry_that_says_nothing_of_its_first_call_makes_no_event_however_late_it_is() {
+    retry_late(|_| {});
+    retry_late(|it| restart_past_a_checkpoint(it, true));
+}
+
+#[test]
+#[should_panic(expected = "a late retry has made a second event")]
+fn known_issue_such_a_retry_repeats_its_event_once_the_spent_keys_are_lost() {
+    retry_late(|it| restart_past_a_checkpoint(it, false));
 }
 
 #[test]

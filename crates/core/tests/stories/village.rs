@@ -27,6 +27,7 @@ pub struct House {
     unsynced: Vec<Record>,
     /// What it keeps beside the log.
     pub handovers: BTreeMap<Round, Bytes>,
+    pub spent_keys: Vec<u64>,
     appended: u64,
     sync_at: Option<Time>,
     /// Its syncs hang.
@@ -281,6 +282,7 @@ impl Village {
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
         if let Some(peer) = &mut house.peer {
             house.handovers.values().for_each(|it| peer.recall_handover(it));
+            peer.recall_spent_keys(&house.spent_keys);
             self.ends_early.into_iter().for_each(|it| peer.end_rounds_early(it));
             if self.servers.contains(&index) {
                 peer.declare_no_game();
@@ -470,6 +472,7 @@ impl Village {
         let house = &mut self.houses[index];
         if let Some(peer) = &mut house.peer {
             house.handovers.extend(peer.take_handovers().0);
+            house.spent_keys.extend(peer.take_spent_keys());
         }
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::disk::data_dir::{DataDir, Snapshots};
 use crate::disk::doubts::Doubts;
+use crate::disk::spent_keys::SpentKeysFile;
 use crate::log::{Log, Past, Search};
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{LogError, LogStats, Pending, StartError, Stopped, lock};
@@ -22,6 +23,7 @@ enum Job {
     Append(Vec<Record>),
     Read(Query),
     SetDoubts(Doubts),
+    KeepKeys(Vec<u64>),
     SetSnapshots(Snapshots),
     Close,
 }
@@ -162,6 +164,11 @@ impl DiskHandle {
         answer
     }
 
+    /// These are on the disk before whatever is appended next.
+    pub fn keep_spent_keys(&self, hashes: Vec<u64>) {
+        let _ = self.jobs.send(Job::KeepKeys(hashes));
+    }
+
     pub fn set_doubts(&self, doubts: Doubts) {
         let _ = self.jobs.send(Job::SetDoubts(doubts));
     }
@@ -188,7 +195,7 @@ fn serve(
     done: &UnboundedSender<Done>,
     stats: &Mutex<LogStats>,
 ) -> Result<(), LogError> {
-    let mut appends = Vec::new();
+    let (mut appends, mut spent_keys) = (Vec::new(), SpentKeysFile::new(dir.path()));
     let (mut own, mut queries) = (VecDeque::new(), VecDeque::new());
     let mut is_own_turn = false;
     let mut open = true;
@@ -203,6 +210,7 @@ fn serve(
                 Job::Read(query) => queries.push_back(query),
                 // The log has the same recoveries, and the next start writes this again.
                 Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
+                Job::KeepKeys(hashes) => spent_keys.keep(hashes),
                 Job::SetSnapshots(snapshots) => dir.snapshots = snapshots,
                 Job::Close => open = false,
             }

@@ -11,6 +11,7 @@ pub(crate) mod module_store;
 pub(crate) mod repair;
 pub(crate) mod secret_file;
 pub(crate) mod snapshot_store;
+pub(crate) mod spent_keys;
 pub(crate) mod stamp;
 pub(crate) mod start;
 pub(crate) mod timed;
