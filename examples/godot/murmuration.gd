@@ -44,10 +44,55 @@ func commit(showdown: String, value):
 
 
 func _decide(path: String, body, headers: Array):
-	var answer = yield(_ask(HTTPClient.METHOD_POST, path, JSON.print(body), headers), "completed")
+	var answer = yield(_ask(HTTPClient.METHOD_POST, path, _json(body), headers), "completed")
 	if answer.status >= 400:
 		return {"ok": null if answer.status == 504 else false, "reason": answer.json.message, "error": answer.json.error}
 	return answer.json if answer.json else {"ok": true}
+
+
+# `JSON.print` would cut a float to six decimals.
+func _json(value) -> String:
+	var parts = PoolStringArray()
+	match typeof(value):
+		TYPE_REAL:
+			return _decimal(value)
+		TYPE_ARRAY, TYPE_REAL_ARRAY:
+			for it in value:
+				parts.append(_json(it))
+			return "[%s]" % parts.join(",")
+		TYPE_DICTIONARY:
+			for key in value:
+				parts.append("%s:%s" % [JSON.print(str(key)), _json(value[key])])
+			return "{%s}" % parts.join(",")
+	return JSON.print(value)
+
+
+# The first 18 digits of a float, which name no other. Godot 3 has no way to print so many.
+func _decimal(number: float) -> String:
+	if is_nan(number) or is_inf(number):
+		return "null"
+	if number == floor(number) and abs(number) < 1e18:
+		return str(int(number))
+	var bytes = StreamPeerBuffer.new()
+	bytes.put_double(abs(number))
+	bytes.seek(0)
+	var bits = bytes.get_64()
+	var twos = int(max(bits >> 52, 1)) - 1075
+	var whole = (bits & ((1 << 52) - 1)) | (int(bits >> 52 > 0) << 52)
+	# To halve is to multiply by five and move the point. The lowest digit is the first.
+	var digits = []
+	for step in int(abs(twos)) + 1:
+		var carry = whole if step == 0 else 0
+		for at in digits.size():
+			carry += digits[at] * (2 if twos > 0 else 5)
+			digits[at] = carry % 10
+			carry /= 10
+		while carry > 0:
+			digits.append(carry % 10)
+			carry /= 10
+	digits.invert()
+	var text = PoolStringArray(digits).join("").left(18).rstrip("0")
+	return "%s%se%d" % ["-" if number < 0 else "", text, int(min(twos, 0)) + digits.size() - text.length()]
 
 
 func _follow_news():

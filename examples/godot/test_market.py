@@ -16,6 +16,15 @@ HERE = Path(__file__).resolve().parent
 PROGRAM = os.environ.get("MURMURATION", "murmuration")
 FLAGS = ["--api", "127.0.0.1:0", "--listen", "127.0.0.1:0", "--no-port-mapping"]
 PLOTS = 8
+NUMBERS = """extends SceneTree
+func _initialize():
+\tvar game = load("res://murmuration.gd").new()
+\tgame.data_dir = %s
+\troot.add_child(game)
+\tyield(game, "loaded")
+\tyield(game.play([1.0 / 3, {"a": [-1.0 / 10000000, pow(2, 70), 0.25]}, 7.0, "x"]), "completed")
+\tprint("done 1")
+"""
 
 
 def run(*words):
@@ -93,6 +102,13 @@ def play(stack, rng):
         wait_until(f"{name} shows the state", lambda name=name: drawn(name) == state)
         told = [it for _, it in said(name, "told")]
         assert said(name, "changed") and len(told) == len(set(told)) > 0, told
+
+    Path("numbers.gd").write_text(NUMBERS % json.dumps(str(Path("ann").resolve())))
+    start("sums-godot", "godot3-server", "--path", HERE, "--script", Path("numbers.gd").resolve())
+    wait_until("numbers are sent", lambda: said("sums", "done"))
+    lines = map(json.loads, run("game", "replay", "--data", "ann").splitlines())
+    sent = [it["value"] for it in lines if it["type"] == "move"][-1]
+    assert sent == [1 / 3, {"a": [-1 / 10**7, 2.0**70, 0.25]}, 7, "x"], sent
 
 
 with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:

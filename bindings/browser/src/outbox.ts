@@ -15,6 +15,8 @@ const RELEASE = 0;
 class Batch {
   readonly ids: number[] = [];
   readonly texts: string[] = [];
+  /** How many of those have a spare copy. */
+  spared = 0;
   end!: (failure?: Refused) => void;
   readonly ended = new Promise<Refused | undefined>((resolve) => (this.end = resolve));
 }
@@ -87,7 +89,14 @@ export class Outbox {
     if (this.#isClosing) return this.#hurry();
     const isOverdue = this.#needsFold && performance.now() >= this.#foldDueAt;
     if (this.#writes === 0 && !isOverdue) this.#add();
-    if (this.#writes > 0 || !this.#needsFold) return;
+    if (this.#writes === 0 && this.#needsFold) this.#beginFold();
+    // A page that is left during a long frame ends with no `pagehide`.
+    const batch = this.#batch;
+    if (batch && batch.spared < batch.texts.length) this.records.keepSpare?.(batch.texts.slice(batch.spared));
+    if (batch) batch.spared = batch.texts.length;
+  }
+
+  #beginFold(): void {
     this.#needsFold = false;
     let [whole, hasAdopted] = ["", false];
     const folding = this.records.fold((texts) => {
@@ -111,7 +120,7 @@ export class Outbox {
   #hurry(): void {
     if (this.#batch) this.records.stopFolding?.();
     this.#add();
-    this.records.keepSpare?.();
+    this.records.keepSpare?.([]);
   }
 
   #wantFold(): void {

@@ -18,8 +18,11 @@ export interface Records {
   fold(fold: (texts: string[]) => string): Promise<void>;
   /** Gives up a fold that is under way. That needs the page, and a write that waits for it is lost when the page closes. */
   stopFolding?(): void;
-  /** Copies what is still being added to where the next `load` finds it. A write that waits for another tab ends with this page. */
-  keepSpare?(): void;
+  /**
+   * Copies what is still being added, and what is `waiting` to be, to where the next `load` finds it. A write that waits for
+   * another tab ends with this page.
+   */
+  keepSpare?(waiting: string[]): void;
 }
 
 const words = (shelf: Shelf, name: string): string[] => shelf.get(name).split(" ").filter(Boolean);
@@ -73,10 +76,10 @@ export class InDatabase implements Records {
     });
   }
 
-  keepSpare(): void {
-    if (this.#adding.size === 0) return;
+  keepSpare(waiting: string[]): void {
+    if (this.#adding.size + waiting.length === 0) return;
     this.#hasSpare = true;
-    this.#spare = [...new Set([...this.#spare, ...this.#adding])];
+    this.#spare = [...new Set([...this.#spare, ...this.#adding, ...waiting])];
   }
 
   fold(fold: (texts: string[]) => string): Promise<void> {

@@ -239,6 +239,18 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     assert.deepEqual(await page.evaluate(() => Object.keys(localStorage).filter((it) => it.includes("spare"))), []);
   });
 
+  it("a page that ends with no warning keeps the moves that were waiting for an earlier write", async () => {
+    const [{ printed }, context] = [await chatHost(), await chromium.browser.newContext()];
+    const [page, other] = await Promise.all([1, 2].map(async () => chromium.load(await context.newPage())));
+    await page.evaluate(() => addEventListener("pagehide", (it) => it.stopImmediatePropagation()));
+    await play(page, printed.link);
+    await stallDatabase(other);
+    for (const text of ["one", "two"]) await page.evaluate((it) => void game.moves.say(it), text);
+    await chromium.load(page);
+    await other.evaluate(() => void (isStalled = false));
+    assert.deepEqual(await play(page, printed.link), ["one", "two"]);
+  });
+
   it("a move that cannot be stored is refused and never made, and the game goes on", async () => {
     const [{ printed }, page] = [await chatHost(), await chromium.tab()];
     await play(page, printed.link);

@@ -39,6 +39,12 @@ static class Sessions
             NewsResumesAfterACursor(peer);
             OutcomesComeAgainOnlyAfterAnException(peer);
         }
+        GameScript prices = new GameScript().Play(Ann, "misbehave", "this.kept.prices = Array.from({ length: 4000 }, (_, at) => (at - 9) / 20.123456789), 0");
+        double[] read = prices.CheckDeterminism(Bank).State["kept"]["prices"].As<double[]>();
+        Check(read.SequenceEqual(Enumerable.Range(-9, 4000).Select(it => it / 20.123456789)), "a number is read to its last bit");
+        GameScript ends = new GameScript().Play(Ann, "misbehave", "this.kept.ends = [Number.MIN_VALUE, -Number.MAX_VALUE, 0.5, 2 ** 70], 0");
+        read = ends.CheckDeterminism(Bank).State["kept"]["ends"].As<double[]>();
+        Check(read.SequenceEqual(new[] { double.Epsilon, double.MinValue, 0.5, Math.Pow(2, 70) }), "so are the least and the greatest");
         View kept = new GameScript().Play(Ann, "keep", new object[] { "key", new[] { "ore" } }).CheckDeterminism(Bank).State["kept"]["key"];
         Checked lone = new GameScript().Play(Ann, "keep", new[] { "key", "ore" }).CheckDeterminism(Bank);
         Check(kept.ToString() == "[\"ore\"]" && ((List<object>)lone.News[0].Value).Count == 2, "only an array of objects is a list of arguments");

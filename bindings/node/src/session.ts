@@ -68,6 +68,7 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
   readonly #final: View;
   readonly #predicted: View;
   #isPredictionStale = true;
+  #isLoaded = false;
   readonly #call: Call;
   readonly #open = new Map<number, Waiter<Outcome>>();
   readonly #waits = new Map<Waiter<void>, () => unknown>();
@@ -203,12 +204,13 @@ export class Session<G extends Game = any> extends EventEmitter<{ news: [News]; 
   }
 
   #predict(): void {
-    if (!this.#isPredictionStale || this.version === 0) return;
+    if (!this.#isPredictionStale || !this.#isLoaded) return;
     this.#predicted.forget(this.#ended ? null : this.#read("predict").entries);
     this.#isPredictionStale = false;
   }
 
   #heed(news: News): void {
+    this.#isLoaded ||= news.type === "loaded";
     if (news.type === "changed") this.#final.forget(news.entries);
     // The words come from a stranger's module.
     if (news.type === "failed") warn(`a rule failed: ${news.value.replace(/\p{Cc}/gu, " ")}`);

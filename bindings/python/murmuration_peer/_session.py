@@ -327,8 +327,9 @@ class Session:
         self.position, self.time_ms = update["position"], update["time_ms"]
         self.is_ready, self.unsettled = update["is_ready"], update["unsettled"]
         self.version = update["version"]
+        has_loaded = any(it["type"] == "loaded" for it in update["news"])
         for reader in self._readers:
-            reader.is_loaded = self.version > 0
+            reader.is_loaded |= has_loaded
             reader.forget()
         for news in map(parse_news, update["news"]):
             if news.id in self._open:

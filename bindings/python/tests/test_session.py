@@ -221,6 +221,16 @@ def test_outcomes_come_again_only_after_an_exception(tmp_path: Path, bank: Path)
             game.close()
 
 
+def test_rules_of_version_zero_have_a_state(tmp_path: Path, bank: Path) -> None:
+    module = tmp_path / "zero.wasm"
+    # Rules in Rust may have that version. For JavaScript, the module's own prelude must allow it.
+    built = re.sub(rb"(static version = |\|\| version < )1\b", rb"\g<1>0", bank.read_bytes())
+    module.write_bytes(built)
+    with Session(host(tmp_path / "ann", module)) as game:
+        assert game.moves.pay(5).result(120)
+        assert (game.version, game.state.purses[game.account].paid) == (0, [5])
+
+
 def test_a_forked_process_can_only_read_its_parents_state(tmp_path: Path, bank: Path) -> None:
     program = """if True:
         import os, sys, pytest, test_session as t

@@ -89,7 +89,8 @@ impl Player {
             )));
         }
         let mut outbox = lock(&self.outbox);
-        if outbox.commitments.contains_key(&bids.id) {
+        let has_counted = || !bids.awaits(record, self.id, &self.account);
+        if outbox.commitments.get(&bids.id).is_some_and(|it| !it.0.is_empty() || has_counted()) {
             return Ok(());
         }
         let event = bids.tally(record, self.id).commitment(self.id, &self.secret, nonce, value);
@@ -150,11 +151,15 @@ impl Sender {
         let mut due = BTreeSet::from_iter(
             closed.filter_map(|it| it.tally(record, player.id).opening(player.id, &player.secret)),
         );
+        let counted = Vec::from_iter(record.showdowns_of(player.id).map(|it| it.id));
+        let is_awaited = |id: &[u8; 32]| {
+            record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account))
+        };
+        counted.into_iter().filter(|it| !is_awaited(it)).for_each(|it| outbox.spend_commitment(it));
         let mut open = Vec::new();
-        for (id, (event, by_ms)) in outbox.commitments.iter().filter(|_| account.is_none()) {
-            let is_awaited =
-                || record.showdowns(id).any(|it| it.awaits(record, player.id, &player.account));
-            if millis(time) < *by_ms && is_awaited() {
+        let unspent = outbox.commitments.iter().filter(|it| !it.1.0.is_empty());
+        for (id, (event, by_ms)) in unspent.filter(|_| account.is_none()) {
+            if millis(time) < *by_ms && is_awaited(id) {
                 due.insert(event.clone());
                 open.push((event, Duration::from_millis(*by_ms)));
             }

@@ -64,9 +64,31 @@ impl Shape {
     }
 }
 
-/// The members of an object, or the items of an array under their indices. A name is not UTF-8 if it has half of a
-/// surrogate pair.
-pub(crate) fn raw_members(json: &str) -> Option<BTreeMap<Bytes, &RawValue>> {
+/// The members of an object, or the items of an array under their indices, in the order of the text. A name is not UTF-8
+/// if it has half of a surrogate pair.
+pub(crate) fn parts(json: &str) -> Option<Vec<(Bytes, &str)>> {
+    /// Takes one value, and the sign after it.
+    fn take<'a>(rest: &mut &'a str) -> Option<&'a str> {
+        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+        values.next()?.ok()?;
+        let (value, after) = rest.split_at(values.byte_offset());
+        *rest = after.trim_ascii_start().get(1..)?;
+        Some(value.trim_ascii_start())
+    }
+    let json = json.trim_ascii();
+    let (mut rest, mut parts) = (json.strip_prefix(['{', '['])?.trim_ascii_start(), Vec::new());
+    while rest.len() > 1 {
+        let name = match json.starts_with('{') {
+            true => serde_json::from_str(take(&mut rest)?).ok()?,
+            false => parts.len().to_string().into(),
+        };
+        parts.push((name, take(&mut rest)?));
+    }
+    Some(parts)
+}
+
+/// The same by name. It gives none if any value has the one key that `RawValue` refuses, and stored patches rest on that.
+fn raw_members(json: &str) -> Option<BTreeMap<Bytes, &RawValue>> {
     serde_json::from_str(json).ok().or_else(|| {
         let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
         Some(items.into_iter().enumerate().map(|(at, it)| (at.to_string().into(), it)).collect())

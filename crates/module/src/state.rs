@@ -199,9 +199,15 @@ impl State {
             },
         };
         path.try_fold(value, |value, name| {
-            Some(json::raw_members(value)?.remove(name.as_bytes())?.get())
+            Some(json::parts(value)?.into_iter().rfind(|it| it.0 == name)?.1)
         })
         .map(Into::into)
+    }
+
+    /// The members or the items of one of its values, with no change to their text.
+    #[doc(hidden)]
+    pub fn parts_of(json: &str) -> Option<Vec<(bytes::Bytes, &str)>> {
+        json::parts(json)
     }
 
     /// The entries that were added, changed or removed since `older`, in order. It costs as much as they do.

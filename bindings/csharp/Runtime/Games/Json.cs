@@ -146,7 +146,46 @@ namespace Murmuration.Games
             long whole;
             if (long.TryParse(digits, NumberStyles.AllowLeadingSign, Plain, out whole)) return whole;
             double number;
-            return double.TryParse(digits, NumberStyles.Float, Plain, out number) ? number : double.NaN;
+            return double.TryParse(digits, NumberStyles.Float, Plain, out number) ? Nearest(digits, number) : double.NaN;
+        }
+
+        /// <summary>The double that is nearest to a decimal number. Mono's own `guess` can be a neighbour of that.</summary>
+        static double Nearest(string text, double guess)
+        {
+            if (guess == 0 || double.IsInfinity(guess)) return guess;
+            string[] parts = text.TrimStart('-').Split('e', 'E');
+            int point = parts[0].IndexOf('.');
+            int tens = (parts.Length > 1 ? int.Parse(parts[1], Plain) : 0) - (point < 0 ? 0 : parts[0].Length - point - 1);
+            string digits = parts[0].Replace(".", "");
+            // It is compared with the middle between a double and the next. A tie goes to the even one.
+            Func<long, bool> isPast = it =>
+            {
+                long middle = 2 * (it >> 52 == 0 ? it : it & (1L << 52) - 1 | 1L << 52) + 1;
+                int twos = Math.Max((int)(it >> 52), 1) - 1076;
+                List<uint> own = Scaled(digits, tens, -twos), other = Scaled(middle.ToString(Plain), -tens, twos);
+                int side = own.Count - other.Count;
+                for (int at = own.Count; side == 0 && at-- > 0;) side = own[at].CompareTo(other[at]);
+                return side > 0 || (side == 0 && it % 2 == 1);
+            };
+            long bits = BitConverter.DoubleToInt64Bits(Math.Abs(guess));
+            while (bits >> 52 < 2047 && isPast(bits)) bits++;
+            while (bits > 0 && !isPast(bits - 1)) bits--;
+            return Math.Sign(guess) * BitConverter.Int64BitsToDouble(bits);
+        }
+
+        /// <summary>A whole number times those powers that are positive, lowest word first. `BigInteger` would need another assembly.</summary>
+        static List<uint> Scaled(string digits, int tens, int twos)
+        {
+            var words = new List<uint>();
+            Action<ulong, ulong> timesPlus = (factor, carry) =>
+            {
+                for (int at = 0; at < words.Count; at++, carry >>= 32) words[at] = unchecked((uint)(carry += words[at] * factor));
+                if (carry > 0) words.Add((uint)carry);
+            };
+            foreach (char digit in digits) timesPlus(10, (ulong)(digit - '0'));
+            for (; tens > 0; tens--) timesPlus(10, 0);
+            for (; twos > 0; twos -= 31) timesPlus(1UL << Math.Min(twos, 31), 0);
+            return words;
         }
 
         static string ReadText(string json, ref int at)

@@ -154,3 +154,14 @@ fn a_row_with_an_empty_name_has_a_path() {
     assert_eq!(peer.state("path=notes//").ok()["value"], 7);
     assert_eq!(peer.state("path=/").ok()["value"], peer.state("").ok()["value"]);
 }
+
+#[test]
+fn no_name_that_a_player_chooses_hides_another_part_of_the_state() {
+    let rules =
+        NOTES.replace("= value; ctx.tell(value);", "= { gold: 70, items: { [value]: 1 } };");
+    let world = World::with_rules(&rules, "--friends");
+    let peer = world.found("a").playing();
+    assert_eq!(peer.play(json!(["note", "guild", "$serde_json::private::RawValue"]))["ok"], true);
+    assert_eq!(peer.state("path=notes/guild/gold").ok()["value"], 70);
+    assert_eq!(peer.get("/v1/entries?path=notes/guild").ok()["entries"][0]["text"], "70");
+}

@@ -66,7 +66,8 @@ enum Release {
     Due,
 }
 
-/// A commitment's event, and the world time by which it must be delivered, in milliseconds.
+/// A commitment's event, and the world time by which it must be delivered, in milliseconds. The event is empty once it
+/// has counted.
 pub(crate) type Commitment = (Bytes, u64);
 
 /// What a page has to store for a move with this ID, or for a commitment.
@@ -165,6 +166,14 @@ impl Outbox {
         self.commitments.retain(|_, (_, by_ms)| now_ms < *by_ms);
         self.write(Entry::Commitment(id, it))?;
         self.flush().inspect_err(|_| _ = self.commitments.remove(&id))
+    }
+
+    /// A commitment has counted, and may now be revealed. After a recovery, another showdown can have the same ID, and
+    /// must not get it.
+    pub fn spend_commitment(&mut self, id: [u8; 32]) {
+        if let Some(&(_, by_ms)) = self.commitments.get(&id).filter(|it| !it.0.is_empty()) {
+            self.note(Entry::Commitment(id, (Bytes::new(), by_ms)));
+        }
     }
 
     /// Waits until all that is on its shelf is on the disk.

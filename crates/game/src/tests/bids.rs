@@ -165,6 +165,25 @@ fn a_showdown_that_is_open_at_a_recovery_has_no_result() {
 }
 
 #[test]
+fn a_bid_that_has_counted_is_not_made_again_in_a_showdown_that_a_recovery_opens_anew() {
+    let mut stored = None;
+    for bid in ["90", "20"] {
+        let (outbox, _) = Outbox::read(stored.as_deref(), 1).unwrap();
+        let mut it = Device::new(1, None, outbox, &Device::begin(&AUCTION));
+        assert_eq!(it.send(Duration::ZERO), [] as [Bytes; 0]);
+        for (time, value) in [(Duration::ZERO, bid), (Duration::ZERO, "1"), (STEP, "1")] {
+            _ = it.player.commit(it.record(), ("lot", value.as_bytes()), time, [1; 16]);
+            for payload in it.send(time) {
+                it.apply(it.player.id, time.as_millis() as u64, payload);
+            }
+        }
+        stored = Some(it.outbox().fold());
+        it.wait_until(20_000);
+        assert_eq!(it.read(&["lot", "values", &key(1)]).to_string(), bid);
+    }
+}
+
+#[test]
 fn a_bid_with_a_deposit_counts_only_if_the_rules_take_that_and_pays_once() {
     let module = class(
         r#"paid = {}; lot = null;
