@@ -1,6 +1,6 @@
 //! The bridge, for Node.js. `src/peer.ts` loads it.
 
-use napi::bindgen_prelude::{Buffer, Either, Env, Object, Result};
+use napi::bindgen_prelude::{Buffer, Env, Object, Result};
 use napi_derive::napi;
 
 /// A place for one peer.
@@ -32,11 +32,10 @@ impl Bridge {
     }
 }
 
-/// The module of a file of rules, or what is wrong with it.
+/// Builds a file of rules into `out`, or says what is wrong.
 #[napi(catch_unwind)]
-pub fn build_game(path: String) -> Either<Buffer, String> {
-    match murmuration_script::build(path) {
-        Ok(module) => Either::A(module.into()),
-        Err(error) => Either::B(error.to_string()),
-    }
+pub fn build_game(rules: String, out: String) -> Option<String> {
+    let make = || Ok(murmuration_script::build(rules)?);
+    let built = murmuration_script::build_into(out.as_ref(), make, murmuration_bridge::try_out);
+    built.err().map(|it| it.to_string())
 }

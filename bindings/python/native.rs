@@ -6,8 +6,8 @@
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError, mpsc};
 
-use murmuration_bridge::Answer;
-use pyo3::exceptions::PyValueError;
+use murmuration_bridge::{Answer, try_out};
+use murmuration_script::{BuildError, build, build_into};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -48,10 +48,11 @@ fn set_python_handler(number: i32, handler: &Bound<'_, PyAny>) -> PyResult<()> {
     set.call1((number, handler)).map(drop)
 }
 
+/// Builds a file of rules into `out`, or gives the code and the words of what is wrong.
 #[pyfunction]
-fn build_game(py: Python<'_>, rules: PathBuf) -> PyResult<Vec<u8>> {
-    py.detach(|| murmuration_script::build(rules))
-        .map_err(|it| PyValueError::new_err(it.to_string()))
+fn build_game(py: Python<'_>, rules: PathBuf, out: PathBuf) -> Option<(&'static str, String)> {
+    let error = py.detach(|| build_into(&out, || Ok(build(rules)?), try_out)).err()?;
+    Some((if error.is::<BuildError>() { "invalid_file" } else { "bad_request" }, error.to_string()))
 }
 
 #[pymethods]

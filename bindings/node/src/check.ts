@@ -1,8 +1,6 @@
 /** Building a game's rules, and playing them with no network, for its own tests. */
 
-import { createHash, randomUUID } from "node:crypto";
-import { mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { dirname } from "node:path";
+import { createHash } from "node:crypto";
 
 import { loadNative } from "./native.js";
 import { openBridge } from "./peer.js";
@@ -16,18 +14,8 @@ import { Refused } from "./types.js";
  */
 export function buildGame(rules: string, out = rules.replace(/(\.\w+)?$/, ".wasm")): string {
   if (!out.endsWith(".wasm")) throw new Refused("bad_request", `a module's name must end in .wasm, and ${out} does not`);
-  const built = loadNative().buildGame(rules);
-  if (typeof built === "string") throw new Refused("bad_request", built);
-  // A module that does not start must not replace one that does.
-  const trial = `${out}.${randomUUID()}.tmp`;
-  try {
-    mkdirSync(dirname(out), { recursive: true });
-    writeFileSync(trial, built);
-    checkDeterminism(trial, new Script());
-    renameSync(trial, out);
-  } finally {
-    rmSync(trial, { force: true });
-  }
+  const mistake = loadNative().buildGame(rules, out);
+  if (mistake) throw new Refused("bad_request", mistake);
   return out;
 }
 

@@ -12,8 +12,8 @@ interface Native {
     call(request: string, data: Uint8Array): Promise<[string, Buffer]>;
     game(verb: string, request: string): string;
   };
-  /** The module, or what is wrong. */
-  buildGame(path: string): Buffer | string;
+  /** Writes the module, or says what is wrong. */
+  buildGame(rules: string, out: string): string | null;
 }
 
 let native: Native | undefined;

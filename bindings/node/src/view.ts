@@ -22,12 +22,57 @@ function refuse(): never {
 
 const READ_ONLY: ProxyHandler<any> = { set: refuse, deleteProperty: refuse, defineProperty: refuse, setPrototypeOf: refuse };
 
-// A player may send "constructor" or "__proto__" for a key, so plain objects inherit nothing.
+/** Whether a method or a getter of the game's class is running. */
+let isHelping = false;
+
+// A player may send "constructor" or "__proto__" for a key, so plain objects inherit only what no rule could do without.
+function inherited(key: string | symbol): unknown {
+  if (key === Symbol.toPrimitive) return () => "[object Object]";
+  return isHelping && key === "hasOwnProperty" ? Object.prototype.hasOwnProperty : undefined;
+}
+
 const DATA: ProxyHandler<any> = {
   ...READ_ONLY,
-  get: (target, key) => (Object.hasOwn(target, key) ? target[key] : undefined),
+  get: (target, key) => (Object.hasOwn(target, key) ? target[key] : inherited(key)),
   has: Object.hasOwn,
 };
+
+/** A copy of a value without the proxies of a view, which the engine's own `structuredClone` refuses. */
+function unwrapped(value: any, copies = new Map<object, any>()): unknown {
+  if (typeof value !== "object" || value === null) return value;
+  if (copies.has(value)) return copies.get(value);
+  const isPlain = Object.prototype.toString.call(value) === "[object Object]";
+  const copy = Array.isArray(value) ? new Array(value.length) : value instanceof Map ? new Map() : value instanceof Set ? new Set() : isPlain && {};
+  if (!copy) return value;
+  copies.set(value, copy);
+  if (copy instanceof Map) for (const [key, it] of value) copy.set(unwrapped(key, copies), unwrapped(it, copies));
+  else if (copy instanceof Set) for (const it of value) copy.add(unwrapped(it, copies));
+  else for (const key of Object.keys(value)) Object.defineProperty(copy, key, { value: unwrapped(value[key], copies), enumerable: true });
+  return copy;
+}
+
+/** Runs code of the game's class, which must be able to do with the state what it does in a rule. */
+function helping(work: () => unknown): unknown {
+  if (isHelping) return work();
+  const clone = globalThis.structuredClone;
+  isHelping = true;
+  Reflect.set(globalThis, "structuredClone", (value: unknown, options?: object) => clone(unwrapped(value), options));
+  try {
+    return work();
+  } finally {
+    isHelping = false;
+    Reflect.set(globalThis, "structuredClone", clone);
+  }
+}
+
+const helpers = new WeakMap<object, unknown>();
+
+function member(prototype: object, key: string | symbol, state: object): unknown {
+  const value = helping(() => Reflect.get(prototype, key, state));
+  if (typeof value !== "function" || key === "constructor") return value;
+  if (!helpers.has(value)) helpers.set(value, new Proxy(value, { apply: (method, self, args) => helping(() => Reflect.apply(method, self, args)) }));
+  return helpers.get(value);
+}
 
 /** Takes a value that nobody else has. */
 function frozen(value: any): unknown {
@@ -47,7 +92,7 @@ function lazy(source: Source, prototype: object = Object.prototype): object {
     preventExtensions: refuse,
     get(_, key) {
       const value = own(key);
-      return value === undefined && inherits(key) ? Reflect.get(prototype, key, proxy) : value;
+      return value !== undefined ? value : inherits(key) ? member(prototype, key, proxy) : inherited(key);
     },
     has: (_, key) => own(key) !== undefined || inherits(key),
     ownKeys: () => source.keys(),

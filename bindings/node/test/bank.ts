@@ -16,6 +16,10 @@ export class Bank extends Game {
     (this.paid[ctx.account] ??= []).push(coins);
   }
 
+  helped(this: any) {
+    return [structuredClone({ paid: this.paid, bag: [this.bag] }), this.paid.hasOwnProperty(9), this.bag.hasOwnProperty("a")];
+  }
+
   misbehave(ctx: Context, how: string) {
     this.pay(ctx, 666);
     ctx.after(5, "ring", [1]);

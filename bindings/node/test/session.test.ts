@@ -177,6 +177,7 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.match(inspect(state, { breakLength: Infinity }), /^Bank { bag: { \['__proto__'\]: .* paid: { '9': \[ 1 \], '10'/);
     assert.deepEqual([state.paid.constructor, "toString" in state.paid, state.bag.constructor, state.paid["\ud800"]], [undefined, false, undefined, undefined]);
     assert.deepEqual([state.total(game.account), state instanceof Bank, game.count("paid")], [1332, true, 5]);
+    assert.deepEqual([state.helped(), `${state.bag}`, state.paid.hasOwnProperty], [[{ paid, bag: [bag] }, true, false], "[object Object]", undefined]);
     assert.deepEqual(game.rows("paid", { after: -1, limit: 2 }), [["9", [1]], ["10", [1]]]);
     const changes = ["it.other = 1", "delete it.bag", "it.paid.a = 1", "it.paid[9].push(1)", "it.bag.__proto__.a[0] = 1"];
     for (const change of changes) assert.throws(() => new Function("it", change)(state), /only a rule/);

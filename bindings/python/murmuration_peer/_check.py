@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import pathlib
-import tempfile
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,15 +22,8 @@ def build_game(rules: Path, out: Path | None = None) -> pathlib.Path:
     It returns the path of the module: `out`, or else the same file with the suffix `.wasm`.
     """
     module = pathlib.Path(out or pathlib.Path(rules).with_suffix(".wasm"))
-    try:
-        built = _native.build_game(pathlib.Path(rules))
-    except ValueError as error:
-        raise Refused("invalid_file", str(error), None) from None
-    with tempfile.TemporaryDirectory(dir=module.parent) as folder:
-        draft = pathlib.Path(folder, module.name)
-        draft.write_bytes(built)
-        check_determinism(draft, Script())
-        draft.replace(module)
+    if mistake := _native.build_game(pathlib.Path(rules), module):
+        raise Refused(*mistake, None)
     return module
 
 

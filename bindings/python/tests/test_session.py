@@ -75,6 +75,15 @@ def test_rules_with_a_mistake_are_not_built(tmp_path: Path, rules: str, words: s
     assert [*tmp_path.iterdir()] == [source]
 
 
+def test_a_build_replaces_no_source_and_makes_its_folder(tmp_path: Path) -> None:
+    source = tmp_path / "rules.js"
+    text = 'import { Game } from "murmuration-peer"; export default class extends Game {}'
+    source.write_text(text)
+    with pytest.raises(Refused, match="no module"):
+        build_game(source, source)
+    assert source.read_text() == text and build_game(source, tmp_path / "new/a.wasm").exists()
+
+
 def test_no_world_is_made_for_a_game_that_cannot_load(tmp_path: Path) -> None:
     (game := tmp_path / "game.wasm").write_bytes(b"\0asm\1\0\0\0")
     for bad in (game, tmp_path / "absent.wasm", Path(__file__)):

@@ -26,4 +26,4 @@ pub use murmuration_api::{
     RollReport, ShortfallReport, ShowdownCall,
 };
 pub use owner::{certify, settings_change};
-pub use request::read_game;
+pub use request::{read_game, try_out};

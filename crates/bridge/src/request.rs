@@ -206,17 +206,19 @@ fn take_game(
 pub fn read_game(path: &Path, data_dir: Option<&Path>) -> Result<Bytes, (ErrorCode, String)> {
     let module = ModuleSource::from(path).read().map_err(|it| (it.code(), it.to_string()))?;
     if data_dir.is_none_or(|it| !it.join("world-id").exists()) {
-        let unusable = |why: &dyn std::fmt::Display| {
-            (ErrorCode::InvalidFile, format!("cannot use {}: {why}", path.display()))
-        };
-        // On the caller's thread, the allocator would give back the state's memory during one of its frames.
-        let start = || run_script(Module::load, &module, None, &[]).map(drop);
-        let thread = std::thread::Builder::new().stack_size(8 << 20);
-        let started = std::thread::scope(|it| thread.spawn_scoped(it, start).map(|it| it.join()))
-            .map_err(|why| unusable(&why))?;
-        started.unwrap_or_else(|it| std::panic::resume_unwind(it)).map_err(|why| unusable(&why))?;
+        let unusable = |why| format!("cannot use {}: {why}", path.display());
+        try_out(&module).map_err(|why| (ErrorCode::InvalidFile, unusable(why)))?;
     }
     Ok(module)
+}
+
+/// Loads a module, and runs its start.
+pub fn try_out(module: &[u8]) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    // On the caller's thread, the allocator would give back the state's memory during one of its frames.
+    let start = || run_script(Module::load, module, None, &[]).map(drop);
+    let thread = std::thread::Builder::new().stack_size(8 << 20);
+    let started = std::thread::scope(|it| thread.spawn_scoped(it, start).map(|it| it.join()))?;
+    Ok(started.unwrap_or_else(|it| std::panic::resume_unwind(it))?)
 }
 
 fn world_settings(

@@ -8,6 +8,8 @@ typedef struct {
     const char *holder;
     // A state's keys are sorted, so that its bytes do not depend on the order in which rules have set them.
     bool sorts;
+    // News is of one moment, so it may take a getter's value. Anything else comes back in a later rule.
+    bool is_news;
     int depth, max_depth;
     JSAtom path[MAX_DEPTH + 3];
 } Encoder;
@@ -81,11 +83,49 @@ static bool is_plain(JSValueConst value) {
     return is_data && (!base || base == JS_VALUE_GET_OBJ(js->class_proto[JS_CLASS_OBJECT]));
 }
 
+// Whether a key is a whole number of 64 bits as JavaScript writes it, which is what a table numbers its rows by.
+static bool is_whole(JSAtom key, int64_t *number) {
+    if (__JS_AtomIsTaggedInt(key)) return *number = __JS_AtomToUInt32(key), true;
+    JSString *text = js->rt->atom_array[key];
+    if (text->is_wide_char || text->len == 0 || str8(text)[0] > '9') return false;
+    const uint8_t *at = str8(text), *end = at + text->len;
+    bool is_negative = *at == '-';
+    at += is_negative;
+    if (at == end || end - at > 19 || *at == '0') return false;
+    uint64_t size = 0;
+    for (; at < end; at++) {
+        if (!is_digit(*at)) return false;
+        size = 10 * size + (*at - '0');
+    }
+    *number = is_negative ? -size : size;
+    return size <= (uint64_t)INT64_MAX + is_negative;
+}
+
 static int compare_keys(const void *left, const void *right, void *unused) {
     JSAtom a = ((const JSPropertyEnum *)left)->atom, b = ((const JSPropertyEnum *)right)->atom;
-    bool is_a_index = __JS_AtomIsTaggedInt(a), is_b_index = __JS_AtomIsTaggedInt(b);
-    if (is_a_index || is_b_index) return is_a_index != is_b_index ? is_b_index - is_a_index : (a > b) - (a < b);
+    int64_t first, second;
+    bool is_a_whole = is_whole(a, &first), is_b_whole = is_whole(b, &second);
+    if (is_a_whole || is_b_whole) return is_a_whole != is_b_whole ? is_b_whole - is_a_whole : (first > second) - (first < second);
     return js_string_compare(js->rt->atom_array[a], js->rt->atom_array[b]);
+}
+
+static const char *describe_function(JSValueConst function);
+
+// Refuses a property that would not come back as it is: an accessor, or one that is not listed.
+static bool require_data(Encoder *encoder, JSValueConst value) {
+    JSObject *object = JS_VALUE_GET_OBJ(value);
+    JSShapeProperty *all = get_shape_prop(object->shape);
+    for (int at = object->class_id == JS_CLASS_ARRAY; at < object->shape->prop_count && !encoder->is_news; at++) {
+        if ((all[at].flags & (JS_PROP_TMASK | JS_PROP_ENUMERABLE)) == JS_PROP_ENUMERABLE || !all[at].atom || is_symbol(all[at].atom)) continue;
+        char name[ATOM_GET_STR_BUF_SIZE], words[ATOM_GET_STR_BUF_SIZE + 300];
+        JSProperty *it = &object->prop[at];
+        bool is_accessor = (all[at].flags & JS_PROP_TMASK) == JS_PROP_GETSET;
+        JSObject *function = is_accessor ? it->u.getset.getter ?: it->u.getset.setter : NULL;
+        const char *place = function ? describe_function(JS_MKPTR(JS_TAG_OBJECT, function)) : "";
+        snprintf(words, sizeof words, *place ? "%s (%s)" : "%s", JS_AtomGetStr(js, name, sizeof name, all[at].atom), place);
+        return cannot_hold(encoder, is_accessor ? "the getter or setter " : "the hidden property ", words);
+    }
+    return true;
 }
 
 // For an ordinary object this is only a quicker way.
@@ -194,8 +234,11 @@ static bool encode(Encoder *encoder, JSValueConst value) {
         return cannot_hold(encoder, "a symbol", "");
     case JS_TAG_OBJECT:
         if (encoder->depth >= encoder->max_depth) return cannot_hold(encoder, "a value that contains itself, or nests too deeply,", "");
-        if (JS_VALUE_GET_OBJ(value)->class_id == JS_CLASS_ARRAY) return encode_array(encoder, value);
-        return is_plain(value) ? encode_object(encoder, value) : encode_other_object(encoder, value);
+        JSObject *object = JS_VALUE_GET_OBJ(value);
+        bool is_array = object->class_id == JS_CLASS_ARRAY;
+        bool is_data = is_array ? encoder->is_news || object->shape->proto == JS_VALUE_GET_OBJ(js->class_proto[JS_CLASS_ARRAY]) : is_plain(value);
+        if (!is_data) return encode_other_object(encoder, value);
+        return require_data(encoder, value) && (is_array ? encode_array(encoder, value) : encode_object(encoder, value));
     default:
         return cannot_hold(encoder, "a BigInt", "");
     }

@@ -175,7 +175,7 @@ typedef struct {
 // Queues a write unless the host has that value. Undefined deletes the entry, and uninitialized makes it a table.
 static bool queue(JSAtom table, JSAtom key, JSValueConst value, const char *stored, int stored_length) {
     Encoder encoder;
-    encoder.holder = "the state", encoder.sorts = true, encoder.path[0] = table;
+    encoder.holder = "the state", encoder.sorts = true, encoder.is_news = false, encoder.path[0] = table;
     encoder.depth = table != JS_ATOM_NULL, encoder.max_depth = MAX_DEPTH + encoder.depth + 1;
     int start = scratch.length;
     append(&(Write){0}, sizeof(Write));
@@ -200,7 +200,9 @@ static bool queue_new_table(JSAtom table, JSValueConst value) {
         JS_ThrowTypeError(js, "%s is a table, so it must stay a plain object", JS_AtomGetStr(js, name, sizeof name, table));
         return false;
     }
-    if (!list_keys(value, &keys, &count)) return false;
+    Encoder encoder;
+    encoder.holder = "the state", encoder.is_news = false, encoder.path[0] = table, encoder.depth = 1;
+    if (!require_data(&encoder, value) || !list_keys(value, &keys, &count)) return false;
     queue(JS_ATOM_NULL, table, JS_UNDEFINED, NULL, -1);
     queue(JS_ATOM_NULL, table, JS_UNINITIALIZED, NULL, -1);
     for (uint32_t it = 0; it < count; it++) {

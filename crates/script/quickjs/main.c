@@ -54,6 +54,7 @@ NATIVE(save) { return save(entries_of(arguments[0])) ? JS_UNDEFINED : JS_EXCEPTI
 
 NATIVE(encode) {
     Encoder encoder = {.holder = JS_ToCString(js, arguments[1]), .max_depth = MAX_DEPTH};
+    encoder.is_news = !strcmp(encoder.holder, "news");
     int start = scratch.length;
     JSValue text = encode(&encoder, arguments[0]) ? JS_NewStringLen(js, scratch.bytes + start, scratch.length - start) : JS_EXCEPTION;
     scratch.length = start;
@@ -71,6 +72,34 @@ NATIVE(say) {
 
 NATIVE(thrownFrom) { return JS_NewString(js, describe(thrown_from)); }
 
+NATIVE(placeOf) { return JS_NewString(js, describe_function(arguments[0])); }
+
+// The promises that were rejected while nothing listened to them.
+static struct {
+    JSValue promise;
+    Place place;
+} *rejections;
+static int rejection_count;
+
+static void note_rejection(JSContext *js, JSValueConst promise, JSValueConst reason, bool is_handled, void *unused) {
+    if (is_handled) return;
+    rejections = realloc(rejections, ++rejection_count * sizeof *rejections);
+    rejections[rejection_count - 1].promise = js_dup(promise);
+    rejections[rejection_count - 1].place = reason == thrown ? thrown_from : current_place();
+}
+
+NATIVE(throwUnheard) {
+    for (int at = 0; at < rejection_count; at++) {
+        JSPromiseData *it = JS_GetOpaque(rejections[at].promise, JS_CLASS_PROMISE);
+        if (it->is_handled) continue;
+        JS_Throw(js, js_dup(it->promise_result));
+        thrown_from = rejections[at].place;
+        return JS_EXCEPTION;
+    }
+    rejection_count = 0;
+    return JS_UNDEFINED;
+}
+
 NATIVE(hasJobs) { return js_bool(JS_IsJobPending(js->rt)); }
 
 NATIVE(hasInherited) { return js_bool(host_inherited(0, NULL, 0) >= 0); }
@@ -80,6 +109,7 @@ static const JSCFunctionListEntry natives[] = {
     JS_CFUNC_DEF("save", 1, native_save),       JS_CFUNC_DEF("encode", 2, native_encode),
     JS_CFUNC_DEF("say", 2, native_say),         JS_CFUNC_DEF("thrownFrom", 0, native_thrownFrom),
     JS_CFUNC_DEF("hasJobs", 0, native_hasJobs), JS_CFUNC_DEF("hasInherited", 0, native_hasInherited),
+    JS_CFUNC_DEF("placeOf", 1, native_placeOf), JS_CFUNC_DEF("throwUnheard", 0, native_throwUnheard),
 };
 
 static void fail(JSValue error) {
@@ -95,6 +125,7 @@ static void make_context(void) {
     JSRuntime *runtime = JS_NewRuntime();
     // The host counts the stack.
     JS_SetMaxStackSize(runtime, 0);
+    JS_SetHostPromiseRejectionTracker(runtime, note_rejection, NULL);
     JS_SetModuleLoaderFunc(runtime, keep_name, load_source, NULL);
     JS_NewClass(runtime, JS_NewClassID(runtime, &entries_class), &(JSClassDef){"Object", .exotic = &entries_methods});
     js = JS_NewContext(runtime);
@@ -112,6 +143,7 @@ EXPORT(init) void init(void) {
     if (JS_IsException(result)) return fail(JS_GetException(js));
     for (JSContext *unused; JS_ExecutePendingJob(js->rt, &unused);) {}
     if (JS_PromiseState(js, result) == JS_PROMISE_REJECTED) return fail(JS_PromiseResult(js, result));
+    if (JS_IsException(native_throwUnheard(js, JS_UNDEFINED, 0, NULL))) return fail(JS_GetException(js));
     if (JS_IsUndefined(play)) return fail(JS_NewString(js, "one of the game's files awaits something that never comes"));
     thrown = JS_UNINITIALIZED;
     thrown_from = (Place){0};

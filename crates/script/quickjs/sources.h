@@ -92,6 +92,15 @@ static const char *describe(Place place) {
     return words;
 }
 
+// Where a function of the game's begins, or nothing.
+static const char *describe_function(JSValueConst value) {
+    JSFunctionBytecode *function = JS_GetFunctionBytecode(value);
+    for (const Source *it = sources; function && it < sources + source_count; it++) {
+        if (it->atom == function->filename && it->mapping_count) return describe((Place){it, .line = function->line_num, .column = INT_MAX});
+    }
+    return "";
+}
+
 // The last value that was thrown, and from where. A `finally` block throws it again, which does not count.
 static JSValue thrown = JS_UNINITIALIZED;
 static Place thrown_from;

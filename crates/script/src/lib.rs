@@ -7,18 +7,23 @@
 //! |---|---|
 //! | `imports.rs` | Finds the files that the game's file imports |
 //! | `translate.rs` | Checks one file's syntax, takes its types out, and notes where each line came from |
+//! | `typescript.rs` | Mends or refuses what that would translate otherwise than TypeScript's compiler |
 //! | `section.rs` | Packs the files |
+//! | `output.rs` | Writes the module, for the command and the packages alike |
 //! | `prelude.ts` | Is what the rules import as `murmuration-peer`. It checks the game's class, and runs each rule |
 //! | `../quickjs` | Joins QuickJS to the host, and has the script that builds `quickjs.wasm` |
 
 mod imports;
+mod output;
 mod section;
 mod translate;
+mod typescript;
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::imports::{Files, PRELUDE};
+pub use crate::output::build_into;
 use crate::section::Source;
 use crate::translate::translate;
 
@@ -34,6 +39,14 @@ pub enum BuildError {
         /// The file.
         path: PathBuf,
         /// What the system said.
+        cause: io::Error,
+    },
+    /// The module cannot go where it was asked for.
+    #[error("cannot write {}: {cause}", path.display())]
+    Write {
+        /// The module's file.
+        path: PathBuf,
+        /// Why not.
         cause: io::Error,
     },
     /// A file has a mistake.

@@ -13,6 +13,10 @@ interface Host {
   say(kind: Say, text: string): void;
   /** Such as "at market.ts:12", or nothing. */
   thrownFrom(): string;
+  /** The same, for where one of the game's functions begins. */
+  placeOf(it: unknown): string;
+  /** Throws the error of a promise that was rejected while nothing listened, if there is one. */
+  throwUnheard(): void;
   /** Whether a promise has a callback to run. */
   hasJobs(): boolean;
   /** Whether the old state is the bytes of a Rust game. */
@@ -30,7 +34,7 @@ const enum Say {
 }
 
 const globals = globalThis as any;
-const { serve, open, save, encode, say, thrownFrom, hasJobs, hasInherited } = globals.murmurationHost as Host;
+const { serve, open, save, encode, say, thrownFrom, placeOf, throwUnheard, hasJobs, hasInherited } = globals.murmurationHost as Host;
 delete globals.murmurationHost;
 
 export class Illegal extends Error {}
@@ -62,6 +66,10 @@ const TYPES: Record<string, (it: unknown) => boolean> = {
 let game: typeof Game;
 /** The game's prototype. */
 let methods: any;
+/** Its only instance, whose fields are the initial values. A constructor that ran again might give others. */
+let fresh: any;
+/** The rules that the host runs by their names. */
+const HOOKS = ["start", "joined", "left", "migrate"];
 /** For each move, a test of each argument. */
 const moves: Record<string, ((it: unknown) => boolean)[]> = {};
 
@@ -152,7 +160,6 @@ function listsToTables(state: any): void {
 
 function migrate(old: any, ctx: object, { from, deleted = [] }: { from: number; deleted?: string[] }): unknown {
   if (hasInherited()) throw new TypeError("this game was stored by rules in Rust, so its first module must be in Rust too");
-  const fresh: any = new game();
   // What a rule has deleted is not new, so it gets no initial value.
   for (const name of deleted) game.tables.includes(name) ? (fresh[name] = {}) : delete fresh[name];
   // A state of this very version has been migrated already.
@@ -171,6 +178,7 @@ function migrate(old: any, ctx: object, { from, deleted = [] }: { from: number; 
     throw new TypeError("what `migrate` returns is not used; call `super.migrate(ctx, old)` and then change `this`");
   }
   listsToTables(fresh);
+  requireFields();
   for (const name of Object.getOwnPropertyNames(old)) delete old[name];
   define(old, fresh);
   return result;
@@ -198,10 +206,11 @@ function play(rule: string, call: any, account: string, player: string, now: num
       // `save` encodes whatever has been read.
       call.reduce((it: any, name: string) => it?.[name], state);
     } else {
-      if (rule === "start") define(state, new game());
+      if (rule === "start") define(state, fresh);
       result = method(rule)?.call(state, ctx);
     }
     if ((result !== undefined && result instanceof Promise) || hasJobs()) throw unending(name);
+    throwUnheard();
     save(state);
   } catch (thrown) {
     if (thrown instanceof Illegal) return say(Say.Refused, wellFormed(thrown.message));
@@ -219,14 +228,25 @@ function requireNames(list: "tables" | "topics"): void {
 
 function readMoves(): void {
   for (const [name, types] of Object.entries(game.moves)) {
+    if (HOOKS.includes(name) || name === "constructor") {
+      throw new TypeError(`${name} cannot be a move, since it also runs by itself; rename the move ${placeOf(method(name))}`.trim());
+    }
     const isSound = method(name) && Array.isArray(types) && types.every((it) => Object.hasOwn(TYPES, it));
     if (!isSound) throw new TypeError(`the move ${name} needs a method, and an array of types among ${Object.keys(TYPES).join(", ")}`);
     moves[name] = types.map((it) => TYPES[it]);
   }
 }
 
+/** Only a field's value is stored, so an instance's own getter would become a constant. */
+function requireFields(): void {
+  for (const [name, { get, set, enumerable }] of Object.entries(Object.getOwnPropertyDescriptors(fresh))) {
+    if (get || set || !enumerable) throw new TypeError(`the state cannot hold the getter, setter or hidden property ${name} ${placeOf(get ?? set)}`.trim());
+  }
+}
+
 /** The mistakes of a patch must not wait for its activation. */
-function checkFields(fresh: any): void {
+function checkFields(): void {
+  requireFields();
   for (const name of game.tables) {
     const base = typeof fresh[name] === "object" && fresh[name] !== null && Object.getPrototypeOf(fresh[name]);
     if (base !== Object.prototype && base !== null) throw new TypeError(`the table ${name} must be a field that is a plain object, such as \`${name} = {}\``);
@@ -235,7 +255,7 @@ function checkFields(fresh: any): void {
 }
 
 /** What the check of a later patch needs to know of these rules. */
-function declared(fresh: object): object {
+function declared(): object {
   const fields = Object.entries(fresh).flatMap(([name, value]) => (value === undefined ? [] : [name]));
   const names = new Set<string>();
   for (let it = methods; it !== Game.prototype; it = Object.getPrototypeOf(it)) {
@@ -256,11 +276,11 @@ export function $serve(exported: any, file: string): void {
   requireNames("tables");
   requireNames("topics");
   readMoves();
-  for (const name of [...Object.keys(moves), "start", "joined", "left", "migrate"]) requireEnding(name);
-  const fresh = new game();
-  checkFields(fresh);
+  for (const name of [...Object.keys(moves), ...HOOKS]) requireEnding(name);
+  fresh = new game();
+  checkFields();
   serve(play, Object.setPrototypeOf(Object.fromEntries(tables.map((it) => [it, true])), null));
-  say(Say.Manifest, JSON.stringify({ abi: 2, version, tables, topics, moves: game.moves, stored_by: game.storedBy, ...declared(fresh) }));
+  say(Say.Manifest, JSON.stringify({ abi: 2, version, tables, topics, moves: game.moves, stored_by: game.storedBy, ...declared() }));
 }
 
 // The rest makes the globals fit for rules.
@@ -282,23 +302,54 @@ globals.Date = Date.prototype.constructor = new Proxy(Date, {
 globals.crypto = { getRandomValues: noChance, randomUUID: noChance };
 globals.setTimeout = globals.setInterval = globals.setImmediate = globals.queueMicrotask = noWaiting;
 
-const shown = (it: unknown): unknown => (typeof it === "object" && !(it instanceof Error) ? JSON.stringify(it) : it);
-const log = (...parts: unknown[]): void => say(Say.Log, parts.map((it) => wellFormed(shown(it))).join(" "));
-globals.console = { log, debug: log, info: log, warn: log, error: log };
+/** A value for the log. It never throws. */
+function shown(it: unknown): string {
+  const seen = new Set<unknown>();
+  const tamed = (_: string, part: unknown): unknown => {
+    if (typeof part !== "object" || part === null) return typeof part === "bigint" ? `${part}n` : part;
+    return seen.has(part) ? "[again]" : (seen.add(part), part);
+  };
+  for (const replacer of [undefined, tamed]) {
+    try {
+      return wellFormed(typeof it === "object" && !(it instanceof Error) ? JSON.stringify(it, replacer) : it);
+    } catch {}
+  }
+  return "[object]";
+}
 
-globals.structuredClone = (value: unknown): unknown => {
+const log = (...parts: unknown[]): void => say(Say.Log, parts.map(shown).join(" "));
+globals.console = { assert: (holds: unknown, ...parts: unknown[]): void => (holds ? undefined : log("Assertion failed:", ...parts)) };
+for (const name of "log debug info warn error trace dir dirxml table group groupCollapsed count timeLog".split(" ")) globals.console[name] = log;
+for (const name of "clear countReset groupEnd profile profileEnd time timeEnd timeStamp".split(" ")) globals.console[name] = (): void => {};
+
+const ERRORS: Record<string, ErrorConstructor> = { EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError };
+const UNCLONABLE = [Function, Promise, Symbol, WeakMap, WeakSet, globals.WeakRef, globals.Iterator];
+
+globals.structuredClone = (value: unknown, options?: { transfer?: unknown[] }): unknown => {
+  if (options?.transfer?.length) throw new TypeError("rules cannot transfer a buffer");
   const copies = new Map<unknown, any>();
+  /** The copy of an object that has more than its properties. */
+  function whole(it: any): object | undefined {
+    if (it instanceof Date) return new Date(+it);
+    if (it instanceof RegExp) return new RegExp(it.source, it.flags);
+    if (it instanceof ArrayBuffer || it instanceof SharedArrayBuffer) return it.slice(0);
+    if (ArrayBuffer.isView(it as unknown)) return new globals[it[Symbol.toStringTag]](clone(it.buffer), it.byteOffset, it.length ?? it.byteLength);
+    if ([Boolean, Number, String, BigInt].some((kind) => it instanceof kind)) return Object(it.valueOf());
+    if (it instanceof Error) return new (ERRORS[it.name] ?? Error)(it.message);
+    if (UNCLONABLE.some((kind) => it instanceof kind)) throw new TypeError(`${Object.prototype.toString.call(it)} cannot be cloned`);
+  }
   function clone(it: any): unknown {
-    if (typeof it === "function") throw new TypeError("a function cannot be cloned");
+    if (typeof it === "function" || typeof it === "symbol") throw new TypeError(`a ${typeof it} cannot be cloned`);
     if (typeof it !== "object" || it === null) return it;
     if (copies.has(it)) return copies.get(it);
-    if (it instanceof Date) return new Date(+it);
-    if (ArrayBuffer.isView(it)) return (it as Uint8Array).slice();
-    const copy: any = it instanceof Map ? new Map() : it instanceof Set ? new Set() : Array.isArray(it) ? new Array(it.length) : {};
+    const plain = Array.isArray(it) ? new Array(it.length) : Object.getPrototypeOf(it) === Object.prototype ? {} : undefined;
+    const special = plain ? undefined : it instanceof Map ? new Map() : it instanceof Set ? new Set() : whole(it);
+    const copy: any = plain ?? special ?? {};
     copies.set(it, copy);
-    if (it instanceof Map) it.forEach((member, key) => copy.set(clone(key), clone(member)));
+    if (!special) for (const key of Object.keys(it)) copy[key] = clone(it[key]);
+    else if (it instanceof Map) it.forEach((member, key) => copy.set(clone(key), clone(member)));
     else if (it instanceof Set) it.forEach((member) => copy.add(clone(member)));
-    else for (const key of Object.keys(it)) copy[key] = clone(it[key]);
+    else if (it instanceof Error && "cause" in it) Object.defineProperty(copy, "cause", { value: clone(it.cause), writable: true, configurable: true });
     return copy;
   }
   return clone(value);

@@ -5,31 +5,36 @@ use std::path::Path;
 use oxc_allocator::Allocator;
 use oxc_ast::ast::{ImportDeclarationSpecifier, Program, Statement};
 use oxc_codegen::{Codegen, CodegenOptions, CommentOptions};
-use oxc_diagnostics::Diagnostics;
+use oxc_diagnostics::OxcDiagnostic;
 use oxc_parser::{ParseOptions, Parser};
 use oxc_semantic::SemanticBuilder;
 use oxc_span::SourceType;
+use oxc_syntax::module_record::ModuleRecord;
 use oxc_transformer::{TransformOptions, Transformer};
 
-use crate::BuildError;
 use crate::section::Source;
+use crate::{BuildError, typescript};
 
 /// Gives the name of the file that an import means, or says why there is none.
 type Resolve<'a> = &'a mut dyn FnMut(&str) -> Result<String, String>;
 
 /// What is wrong, at an offset of the file.
-struct Mistake(usize, String);
+pub(crate) struct Mistake(pub usize, pub String);
 
 /// A file as it is packed, and the names that pass between it and others.
 #[derive(Default)]
 pub(crate) struct Translated {
     pub source: Source,
     pub imports: Vec<Import>,
-    /// None if it passes on all of another file's.
-    pub exports: Option<Vec<String>>,
+    /// The values that it exports by name.
+    pub exports: Vec<String>,
+    /// The names that it exports before its types are taken out.
+    pub typed_exports: Vec<String>,
+    /// The files whose exports it passes on whole.
+    pub passes_on: Vec<String>,
 }
 
-/// One name that a file imports.
+/// One name that a file imports, or passes on.
 pub(crate) struct Import {
     pub line: usize,
     pub file: String,
@@ -69,7 +74,7 @@ fn json(text: &str) -> Result<Translated, Mistake> {
     }
     let code = format!("export default JSON.parse({});", serde_json::Value::from(text));
     let source = Source { code, ..Source::default() };
-    Ok(Translated { source, imports: Vec::new(), exports: Some(vec!["default".into()]) })
+    Ok(Translated { source, exports: vec!["default".into()], ..Translated::default() })
 }
 
 fn script(
@@ -81,22 +86,22 @@ fn script(
     let allocator = Allocator::new();
     let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
     let parsed = Parser::new(&allocator, text, language).with_options(options).parse();
-    require_none(&parsed.diagnostics)?;
+    require_none(parsed.diagnostics.errors())?;
     if let Some(import) = parsed.module_record.dynamic_imports.first() {
         let words = "rules cannot call `import()`; use an `import` statement";
         return Err(Mistake(import.span.start as usize, words.into()));
     }
-    let record = &parsed.module_record;
-    let default = record.local_export_entries.iter().find(|it| it.export_name.is_default());
-    let names =
-        record.exported_bindings.keys().map(|it| it.as_str()).chain(default.map(|_| "default"));
-    let exports = record.star_export_entries.is_empty().then(|| names.map(String::from).collect());
+    let typed_exports = exports(&parsed.module_record);
     let mut program = parsed.program;
+    typescript::define_const_enums(&mut program);
     let checked = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
-    require_none(&checked.diagnostics)?;
+    require_none(checked.diagnostics.errors())?;
     let scoping = checked.semantic.into_scoping();
+    let unsure = typescript::survey(&program, &scoping)?;
     let transformer = Transformer::new(&allocator, path, &TransformOptions::default());
-    require_none(&transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    // Its warnings say what it has translated wrongly.
+    require_none(transformer.build_with_scoping(scoping, &mut program).diagnostics.iter())?;
+    typescript::mend_enums(&allocator, &mut program, unsure);
     rename_imports(&allocator, &mut program, resolve)?;
 
     let printed = Codegen::new()
@@ -111,12 +116,25 @@ fn script(
         tokens.map(|it| [it.get_dst_line() + 1, it.get_dst_col() + 1, it.get_src_line() + 1]),
     );
     mappings.dedup_by_key(|[.., source_line]| *source_line);
+    let plain = Parser::new(&allocator, &printed.code, SourceType::mjs()).parse().module_record;
+    let stars = plain.star_export_entries.iter().flat_map(|it| &it.module_request);
+    let (exports, passes_on) = (exports(&plain), stars.map(|it| it.name.to_string()).collect());
     let source = Source { code: printed.code, mappings, ..Source::default() };
-    Ok(Translated { source, imports: imports(&program), exports })
+    Ok(Translated { source, imports: imports(&program), exports, typed_exports, passes_on })
 }
 
-fn require_none(diagnostics: &Diagnostics) -> Result<(), Mistake> {
-    let Some(error) = diagnostics.errors().next() else { return Ok(()) };
+fn exports(record: &ModuleRecord<'_>) -> Vec<String> {
+    let default = record
+        .local_export_entries
+        .iter()
+        .chain(&record.indirect_export_entries)
+        .find(|it| it.export_name.is_default());
+    let names = record.exported_bindings.keys().map(|it| it.as_str());
+    names.chain(default.map(|_| "default")).map(String::from).collect()
+}
+
+fn require_none<'a>(mut all: impl Iterator<Item = &'a OxcDiagnostic>) -> Result<(), Mistake> {
+    let Some(error) = all.next() else { return Ok(()) };
     // Of a name that is declared twice, the later place is the mistake.
     let primary = error.labels.iter().max_by_key(|it| (it.primary(), it.offset()));
     Err(Mistake(primary.map_or(0, |it| it.offset() as usize), error.message.to_string()))
@@ -154,6 +172,13 @@ fn rename_imports<'a>(
 fn imports(program: &Program<'_>) -> Vec<Import> {
     let mut all = Vec::new();
     for statement in &program.body {
+        if let Statement::ExportFromDeclaration(export) = statement {
+            all.extend(export.specifiers.iter().map(|it| Import {
+                line: line_at(program.source_text, it.span.start as usize),
+                file: export.source.value.to_string(),
+                name: it.local.name().to_string(),
+            }));
+        }
         let Statement::ImportDeclaration(import) = statement else { continue };
         for specifier in import.specifiers.iter().flatten() {
             let (span, name) = match specifier {

@@ -94,26 +94,9 @@ fn try_out(module: &[u8]) -> anyhow::Result<Manifest> {
 }
 
 impl Build {
-    fn run(self, output: Output) -> anyhow::Result<()> {
-        let (rules, out) = (&self.rules, &self.out);
-        std::fs::metadata(rules).with_context(|| format!("cannot read {}", rules.display()))?;
-        let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
-        let cannot_write = || format!("cannot write {}", out.display());
-        ensure!(
-            !out.is_dir(),
-            "{} is a folder; --out takes a file, such as game.wasm",
-            out.display()
-        );
-        // A slip of the hand must not replace a source or a world's file.
-        ensure!(
-            std::fs::read(out).map_or(true, |it| it.is_empty() || it.starts_with(b"\0asm")),
-            "{} exists and is no module; choose another --out",
-            out.display()
-        );
-        std::fs::create_dir_all(folder).with_context(cannot_write)?;
-
-        let example = self.example.as_deref();
-        let module = match rules.extension().and_then(|it| it.to_str()) {
+    fn make(&self) -> anyhow::Result<Vec<u8>> {
+        let (rules, example) = (&self.rules, self.example.as_deref());
+        Ok(match rules.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
             _ if rules.is_dir() => murmuration_rules::build(rules, example)?,
             _ if rules.ends_with("Cargo.toml") => {
                 murmuration_rules::build(&rules.with_file_name("."), example)?
@@ -125,9 +108,14 @@ impl Build {
                 "cannot build {}; rules are a Rust crate's folder, or a .js or .ts file",
                 rules.display()
             ),
-        };
-        let Manifest { version, tables, .. } = try_out(&module)?;
-        std::fs::write(out, &module).with_context(cannot_write)?;
+        })
+    }
+
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let (rules, out) = (&self.rules, &self.out);
+        std::fs::metadata(rules).with_context(|| format!("cannot read {}", rules.display()))?;
+        let (module, Manifest { version, tables, .. }) =
+            murmuration_script::build_into(out, || self.make(), try_out)?;
         let (hash, word) = (blake3::hash(&module).to_string(), shell_word(out));
         Ok(output.print(
             &json!({ "out": out.to_string_lossy(), "module": hash, "bytes": module.len(), "version": version, "tables": tables }),

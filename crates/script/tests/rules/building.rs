@@ -1,4 +1,4 @@
-use murmuration_script::build;
+use murmuration_script::{build, build_into};
 use serde_json::json;
 
 use crate::support::{IMPORT, Playing, assert_has, class, folder, load};
@@ -98,5 +98,41 @@ fn a_class_that_cannot_be_played_is_refused_on_loading() {
         ["", "export default class {}", &format!("{IMPORT} export class A extends Game {{}}")]
     {
         assert_has(&load(&[("game.js", text)]).unwrap_err(), "game.js must have a default export");
+    }
+}
+
+#[test]
+#[cfg(unix)]
+fn a_linked_folder_gives_the_module_that_a_copy_gives() {
+    let game = format!("{IMPORT} import './shared/a.js'; export default class extends Game {{}}");
+    let files = |place| {
+        [("a.js", "import './b.js';"), ("b.js", "")].map(|it| (format!("{place}/{}", it.0), it.1))
+    };
+    let [copied, linked] = ["game/shared", "elsewhere/common"].map(|place| {
+        let [a, b] = files(place);
+        folder(&[("game/game.js", &game), (&a.0, a.1), (&b.0, b.1)])
+    });
+    std::os::unix::fs::symlink("../elsewhere/common", linked.path().join("game/shared")).unwrap();
+    let built = [copied, linked].map(|it| build(it.path().join("game/game.js")).unwrap());
+    assert!(built[0] == built[1]);
+}
+
+#[test]
+fn a_module_replaces_only_a_module_and_only_once_it_has_been_tried() {
+    let folder = folder(&[("prices.js", "export {}"), ("empty.ts", ""), ("world", "name = 1")]);
+    let write = |out: &str, module: &[u8], is_sound: bool| {
+        let try_out = |_: &[u8]| is_sound.then_some(()).ok_or("unsound".into());
+        let written = build_into(&folder.path().join(out), || Ok(module.into()), try_out);
+        written.map_err(|it: Box<dyn std::error::Error>| it.to_string())
+    };
+    let read = |name: &str| std::fs::read(folder.path().join(name)).ok();
+    for out in ["prices.js", "empty.ts", "world", "new.JSON", "."] {
+        let before = read(out);
+        assert_has(&write(out, b"\0asm", true).unwrap_err(), "game.wasm");
+        assert_eq!(read(out), before);
+    }
+    for (module, is_sound, kept) in [(b'1', true, b'1'), (b'2', false, b'1'), (b'3', true, b'3')] {
+        let written = write("new/game.wasm", &[0, b'a', b's', b'm', module], is_sound);
+        assert_eq!((written.is_ok(), read("new/game.wasm").unwrap()[4]), (is_sound, kept));
     }
 }

@@ -3,6 +3,7 @@
 mod building;
 mod failures;
 mod generated;
+mod meaning;
 mod patches;
 mod state;
 mod support;
