@@ -93,10 +93,34 @@ pub fn last_error_code() -> ErrorCode {
 
 /// A copy of `text` that lasts until this thread lends another.
 pub fn lend(text: &str) -> *const c_char {
-    LENT_TEXT.with_borrow_mut(|lent| {
-        *lent = c_string(text);
-        lent.as_ptr()
-    })
+    let keep = |lent: &RefCell<CString>| {
+        lent.replace(c_string(text));
+        lent.borrow().as_ptr()
+    };
+    // A thread that is ending has nowhere to keep it, so there it lasts for good.
+    LENT_TEXT.try_with(keep).unwrap_or_else(|_| c_string(text).into_raw())
+}
+
+/// Does what needs tokio's values of the thread. Once those are gone, as they are in `atexit`, another thread does it.
+///
+/// Neither `work` nor its result holds anything that is tied to one thread.
+pub unsafe fn with_thread_values<T>(work: impl FnOnce() -> T) -> T {
+    struct Moved<T>(T);
+    unsafe impl<T> Send for Moved<T> {}
+
+    fn run<T>(work: Moved<impl FnOnce() -> T>) -> Moved<T> {
+        Moved(work.0())
+    }
+
+    let are_gone =
+        tokio::runtime::Handle::try_current().is_err_and(|it| it.is_thread_local_destroyed());
+    // Windows starts no thread while it unloads a library.
+    if !are_gone || cfg!(windows) {
+        return work();
+    }
+    let work = Moved(work);
+    let moved = thread::scope(|it| it.spawn(move || run(work)).join());
+    moved.unwrap_or_else(|it| std::panic::resume_unwind(it)).0
 }
 
 pub fn required<T>(pointer: *mut T, name: &str) -> Result<NonNull<T>, Failure> {

@@ -323,7 +323,8 @@ pub unsafe extern "C" fn murmuration_recover(
 pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> Code {
     guard(|| unsafe {
         let item = required(item, "item")?;
-        let next = required(peer, "peer")?.as_ref().poll();
+        let peer = required(peer, "peer")?.as_ref();
+        let next = boundary::with_thread_values(|| peer.poll());
         if let Err(Stopped::GivenUp(GivenUp { stands: position, .. }) | Stopped::Lost(position)) =
             &next
         {

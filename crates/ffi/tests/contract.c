@@ -290,12 +290,16 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
 
 static MurmurationPeer *outlives_main;
 
-static void known_issue_a_poll_works_after_main(void) {
-  MurmurationItem item;
-  MurmurationCode code;
+static void a_poll_works_after_main(void) {
+  const char *ticket;
   murmuration_publish(outlives_main, (const uint8_t *)"bye", 3, NULL, 1);
-  for (int naps = 0; (code = murmuration_poll(outlives_main, &item)) >= 0 && naps < 4000; naps++) nap();
-  assert(code == MURMURATION_CODE_BUG);
+  MurmurationItem item = next(outlives_main, MURMURATION_KIND_EVENT);
+  assert(item.length == 3 && !memcmp(item.data, "bye", 3));
+  murmuration_put_snapshot(outlives_main, item.position, (const uint8_t *)"last", 4, 2);
+  assert(next(outlives_main, MURMURATION_KIND_SAVED).tag == 2);
+  murmuration_load_snapshot(outlives_main, item.position);
+  assert(!memcmp(next(outlives_main, MURMURATION_KIND_SNAPSHOT).data, "last", 4));
+  assert(murmuration_ticket(outlives_main, &ticket) == MURMURATION_CODE_OK && *ticket);
   assert(murmuration_leave(outlives_main) == MURMURATION_CODE_OK);
   murmuration_free(outlives_main);
 }
@@ -323,5 +327,5 @@ int main(void) {
   a_game_whose_history_is_given_up_is_told(peer, options);
 
   outlives_main = start_alone("exit");
-  atexit(known_issue_a_poll_works_after_main);
+  atexit(a_poll_works_after_main);
 }

@@ -13,6 +13,7 @@ use futures_util::future::{self, BoxFuture};
 use murmuration::ShowdownError;
 use tokio::sync::Mutex;
 
+use super::memory::Asker;
 use super::request::{self, Upload};
 use super::{ApiError, Shared};
 
@@ -34,6 +35,7 @@ pub(super) async fn players(State(api): Shared) -> Json<PlayersReport> {
 
 pub(super) async fn commit_reveal(
     State(api): Shared,
+    asker: Asker,
     mut body: Upload,
 ) -> Result<Json<RevealedReport>, ApiError> {
     let text = body.bytes(MAX_SHOWDOWN_BYTES, |size| 2 * size).await?;
@@ -44,7 +46,7 @@ pub(super) async fn commit_reveal(
         match open.entry(key) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => {
-                let room = api.memory.lasting(FOLLOWER_BYTES + body.room.bytes())?;
+                let room = api.memory.lasting(asker, FOLLOWER_BYTES + body.room.bytes())?;
                 let begun =
                     call.begin(&api.node).map_err(|it| ApiError::bad_request(it.message))?;
                 let (outcome, followers) = (begun.boxed().shared(), api.followers.clone());

@@ -12,16 +12,16 @@
 //! The game's state and its latest news are the peer's own.
 //! A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
 use murmuration::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{ApiError, Shared};
+use super::ApiError;
 
 const PASSING_BYTES: usize = 64 << 20;
 /// 3,400 streams.
@@ -34,6 +34,22 @@ const SMALL_BYTES: usize = 20 << 10;
 pub(super) struct Memory {
     passing: Arc<Semaphore>,
     lasting: Arc<Semaphore>,
+    /// Held from looking at the reserve to taking room.
+    taking: Mutex<()>,
+}
+
+/// Who a request takes room for.
+#[derive(Clone, Copy)]
+pub(super) struct Asker {
+    is_spectator: bool,
+}
+
+impl<S: Sync> FromRequestParts<S> for Asker {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self { is_spectator: parts.extensions.get::<IsReader>().is_some() })
+    }
 }
 
 /// Some bytes of the bound, which are free again once this is dropped.
@@ -43,7 +59,7 @@ pub(super) struct Room(Option<OwnedSemaphorePermit>);
 impl Memory {
     pub fn new() -> Self {
         let [passing, lasting] = [PASSING_BYTES, LASTING_BYTES].map(|it| Semaphore::new(it).into());
-        Self { passing, lasting }
+        Self { passing, lasting, taking: Mutex::default() }
     }
 
     /// Waits for room for a request that ends by itself.
@@ -54,8 +70,13 @@ impl Memory {
         Room(self.passing.clone().acquire_many_owned(bytes.min(PASSING_BYTES) as u32).await.ok())
     }
 
-    /// Takes room for as long as a client likes.
-    pub fn lasting(&self, bytes: usize) -> Result<Room, ApiError> {
+    /// Takes room for as long as a client likes. A spectator gets none of the game's reserve.
+    pub fn lasting(&self, asker: Asker, bytes: usize) -> Result<Room, ApiError> {
+        let _turn = self.taking.lock().unwrap_or_else(PoisonError::into_inner);
+        let reserve = if asker.is_spectator { RESERVE_BYTES } else { 0 };
+        if self.lasting.available_permits() < bytes.saturating_add(reserve) {
+            return Err(used_up());
+        }
         let permit = self.lasting.clone().try_acquire_many_owned(bytes as u32);
         Ok(Room(Some(permit.map_err(|_| used_up())?)))
     }
@@ -63,18 +84,6 @@ impl Memory {
 
 fn used_up() -> ApiError {
     ApiError::busy("this peer's memory for streams is used up; close some", Duration::from_secs(1))
-}
-
-/// Refuses a spectator's stream that would take from the game's reserve.
-pub(super) async fn leave_room_for_the_game(
-    State(api): Shared,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_refused = request.extensions().get::<IsReader>().is_some()
-        && matches!(request.uri().path(), "/v1/events" | "/v1/news" | "/v1/state")
-        && api.memory.lasting.available_permits() < RESERVE_BYTES;
-    if is_refused { used_up().into_response() } else { next.run(request).await }
 }
 
 impl Room {
@@ -110,3 +119,19 @@ impl AsRef<[u8]> for Held {
 /// Marks a request that shows the read-only token. It must change nothing.
 #[derive(Clone)]
 pub(super) struct IsReader;
+
+#[cfg(test)]
+#[test]
+fn spectators_leave_the_reserve_whatever_they_ask_for_at_once() {
+    for bytes in [4 << 20, 100 << 20, LASTING_BYTES - 1] {
+        let memory = Memory::new();
+        let take = || memory.lasting(Asker { is_spectator: true }, bytes).ok();
+        let rooms = std::thread::scope(|scope| {
+            let threads =
+                [(); 8].map(|()| scope.spawn(|| Vec::from_iter(std::iter::from_fn(take))));
+            threads.map(|it| it.join().unwrap())
+        });
+        assert_eq!(rooms.iter().flatten().count(), (LASTING_BYTES - RESERVE_BYTES) / bytes);
+        assert!(memory.lasting(Asker { is_spectator: false }, RESERVE_BYTES).is_ok());
+    }
+}

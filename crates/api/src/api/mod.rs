@@ -202,7 +202,6 @@ impl Api {
                 let message = "this path takes other methods; see /openapi.yaml";
                 ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
             })
-            .layer(middleware::from_fn_with_state(self.clone(), memory::leave_room_for_the_game))
             .layer(middleware::from_fn_with_state(self.guard.clone(), guard::require_token))
             .layer(self.guard.cors())
             .layer(middleware::from_fn_with_state(self.guard.clone(), guard::refuse_hostile_pages))

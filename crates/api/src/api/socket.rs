@@ -15,6 +15,7 @@ use murmuration::{Phase, Post};
 use serde::{Deserialize, Serialize};
 
 use super::fanout::Format;
+use super::memory::Asker;
 use super::publish::{CALL_BYTES, Source};
 use super::stream::{Reader, Start};
 use super::{Api, ApiError, Shared, publish, request};
@@ -54,20 +55,22 @@ struct Reply {
 
 pub(super) async fn upgrade(
     State(api): Shared,
+    asker: Asker,
     caller: Source,
     uri: Uri,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
-    let reader =
-        start.place(&api)?.map(|after| Reader::new(api.clone(), after, &start, Format::Line));
+    let reader = start
+        .place(&api)?
+        .map(|after| Reader::new(api.clone(), asker, after, &start, Format::Line));
     let reader = OptionFuture::from(reader).await.transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
         let message = format!("a peer serves at most {MAX_SOCKETS} WebSockets; close one");
         ApiError::busy(message, Duration::from_secs(1))
     })?;
-    let room = api.memory.lasting(MAX_OPEN_BYTES + MAX_BATCH_EVENTS * CALL_BYTES)?;
+    let room = api.memory.lasting(asker, MAX_OPEN_BYTES + MAX_BATCH_EVENTS * CALL_BYTES)?;
     let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
         // An error means that the client has gone, and there is nobody to tell.

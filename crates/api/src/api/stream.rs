@@ -18,11 +18,11 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
 use murmuration::{Bookmark, Bytes, Cause, GivenUp, HistoryId, Phase, States, Stopped};
 use serde::Deserialize;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::fanout::{Format, SharedReader};
 use super::line::write_line;
-use super::memory::Room;
+use super::memory::{Asker, Room};
 use super::{Api, ApiError, Shared, cursors, request};
 use crate::server::IsStream;
 use crate::{Item, Place, Problem};
@@ -68,6 +68,8 @@ pub(super) struct Reader {
     states: States,
     state: (Phase, Cause),
     unreadable_since: Option<Instant>,
+    /// It outlasts a wait that is dropped, as a WebSocket's is at each ping.
+    heartbeat_due: Option<Instant>,
     has_ended: bool,
     _room: Room,
 }
@@ -77,11 +79,12 @@ impl Reader {
     /// the item which says so thus gets an error when it connects again.
     pub async fn new(
         api: Arc<Api>,
+        asker: Asker,
         after: Bookmark,
         &Start { clock, allow_gaps, .. }: &Start,
         format: Format,
     ) -> Result<Self, ApiError> {
-        let _room = api.memory.lasting(STREAM_BYTES)?;
+        let _room = api.memory.lasting(asker, STREAM_BYTES)?;
         api.node.check(after)?;
         if after.is_past_a_gap() && !allow_gaps {
             return Err(Stopped::Lost(after.position).into());
@@ -113,6 +116,7 @@ impl Reader {
             states,
             state,
             unreadable_since: None,
+            heartbeat_due: None,
             has_ended: false,
             _room,
         })
@@ -124,6 +128,7 @@ impl Reader {
         if self.has_ended {
             return None;
         }
+        let due = *self.heartbeat_due.get_or_insert_with(|| Instant::now() + HEARTBEAT);
         let read = read(&self.api, (&self.items, self.format), &mut self.unreadable_since);
         let next = tokio::select! {
             biased;
@@ -131,8 +136,9 @@ impl Reader {
                 self.state = state;
                 None
             }
-            next = timeout(HEARTBEAT, read) => next.ok(),
+            next = timeout_at(due, read) => next.ok(),
         };
+        self.heartbeat_due = None;
         self.api.fanout.park(&self.items);
         let item = match next {
             Some(Ok(lines)) => return Some(lines),
@@ -201,6 +207,7 @@ impl Drop for Reader {
 
 pub(super) async fn events(
     State(api): Shared,
+    asker: Asker,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
@@ -215,7 +222,7 @@ pub(super) async fn events(
         true => ("text/event-stream", Format::ServerSentEvent),
         false => ("application/x-ndjson", Format::Line),
     };
-    let reader = Reader::new(api, after, &start, format).await?;
+    let reader = Reader::new(api, asker, after, &start, format).await?;
     let chunks = stream::unfold(reader, async |mut reader| {
         Some((Ok::<_, Infallible>(reader.next_lines().await?), reader))
     });

@@ -82,7 +82,7 @@ mod tests {
         assert_eq!(proof.account_of(&world, PeerId([2; 32])), None);
         assert_eq!(proof.account_of(&World { presence: true, ..world.clone() }, player), None);
         assert!(text[..text.len() - 2].parse::<Certificate>().is_err());
-        for name in ["", &"x".repeat(MAX_ACCOUNT_BYTES + 1)] {
+        for name in ["", &"x".repeat(MAX_ACCOUNT_BYTES + 1), &owner.id().to_string()] {
             assert!(plain.with_account(&world, &owner, name).is_err());
         }
     }

@@ -137,6 +137,12 @@ impl Certificate {
         owner: &Identity,
         name: &str,
     ) -> Result<Self, ParseError> {
+        // The rules see a key with no account under that very name.
+        if name.parse().is_ok_and(|key: PeerId| key != self.player && key.to_string() == name) {
+            return Err(ParseError(
+                "an account's name that is not 64 hex digits, as a key is; add a prefix",
+            ));
+        }
         let dated = (name, self.validity.issued);
         let proof = AccountProof::new((&world.id(), self.player), dated, |it| owner.sign(it));
         let proof = proof.ok_or(ParseError("an account's name of 1 to 64 bytes"))?;

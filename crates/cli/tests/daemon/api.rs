@@ -113,6 +113,23 @@ fn a_websocket_publishes_and_follows() {
 }
 
 #[test]
+fn a_websocket_that_keeps_pinging_gets_heartbeats() {
+    let world = World::new();
+    let peer = world.found("a");
+    let url = format!("ws://{}/v1/socket?after=0&access_token={}", peer.api, peer.token);
+    let (mut socket, _) = tungstenite::client(url, TcpStream::connect(&peer.api).unwrap()).unwrap();
+    // The first may only tell of a new state.
+    let mut heartbeats = 0;
+    eventually("two heartbeats have come", || {
+        socket.send(Message::Ping(Default::default())).unwrap();
+        while let Message::Text(item) = socket.read().unwrap() {
+            heartbeats += usize::from(item.contains("heartbeat"));
+        }
+        (heartbeats >= 2).then_some(())
+    });
+}
+
+#[test]
 fn a_websocket_names_the_call_that_it_refuses_for_a_bad_field() {
     let world = World::new();
     let peer = world.found("a");

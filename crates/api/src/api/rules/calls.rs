@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::runner::{Board, Order};
+use crate::api::memory::Asker;
 use crate::api::publish::Source;
 use crate::api::request::{self, Upload};
 use crate::api::{Api, ApiError, Shared};
@@ -212,7 +213,11 @@ struct Wanted {
     limit: Option<usize>,
 }
 
-pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
+pub(in crate::api) async fn state(
+    State(api): Shared,
+    asker: Asker,
+    uri: Uri,
+) -> Result<Response, ApiError> {
     let Wanted { path: text, after, limit } = request::query(&uri)?;
     let (view, cursor) = api.final_view().await?;
     let path = crate::state_path(&text);
@@ -224,7 +229,7 @@ pub(in crate::api) async fn state(State(api): Shared, uri: Uri) -> Result<Respon
 
     // Writing out a large state takes a while, and as much memory as the state has.
     let task = tokio::task::spawn_blocking(move || {
-        let room = api.memory.lasting(size_at_most(&view, &path, page.as_ref()))?;
+        let room = api.memory.lasting(asker, size_at_most(&view, &path, page.as_ref()))?;
         let value = match page {
             Some((after, limit)) => {
                 let rows = view.state().rows_between(&path[0], after.as_deref(), None).take(limit);

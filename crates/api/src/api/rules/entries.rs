@@ -6,6 +6,7 @@ use axum::http::Uri;
 use murmuration_game::Field;
 use serde::{Deserialize, Serialize};
 
+use crate::api::memory::Asker;
 use crate::api::{ApiError, Shared, request};
 use crate::{parts_of, state_path};
 
@@ -48,7 +49,11 @@ fn entry((name, json): (impl Into<String>, &str)) -> Entry {
     Entry { name: name.into(), rows: None, text: Some(cut(json, SHOWN_BYTES.0)) }
 }
 
-pub(in crate::api) async fn entries(State(api): Shared, uri: Uri) -> Result<Json<Level>, ApiError> {
+pub(in crate::api) async fn entries(
+    State(api): Shared,
+    asker: Asker,
+    uri: Uri,
+) -> Result<Json<Level>, ApiError> {
     let Wanted { path: text, after } = request::query(&uri)?;
     let (view, _) = api.final_view().await?;
     let read = move || {
@@ -70,7 +75,7 @@ pub(in crate::api) async fn entries(State(api): Shared, uri: Uri) -> Result<Json
             _ => {
                 let json =
                     state.value_at(&path).ok_or_else(|| super::calls::nothing_at(&text, &view))?;
-                let _room = api.memory.lasting(2 * json.len())?;
+                let _room = api.memory.lasting(asker, 2 * json.len())?;
                 let parts = parts_of(&json).unwrap_or_default();
                 level.text = parts.is_empty().then(|| cut(&json, SHOWN_BYTES.1));
                 let index = after.filter(|_| json.starts_with('[')).and_then(|it| it.parse().ok());

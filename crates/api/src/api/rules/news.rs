@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::feed::Reading;
 use super::runner::Board;
+use crate::api::memory::Asker;
 use crate::api::{ApiError, Shared, request};
 use crate::server::IsStream;
 
@@ -33,11 +34,15 @@ struct Start {
     allow_gaps: bool,
 }
 
-pub(in crate::api) async fn news(State(api): Shared, uri: Uri) -> Result<Response, ApiError> {
+pub(in crate::api) async fn news(
+    State(api): Shared,
+    asker: Asker,
+    uri: Uri,
+) -> Result<Response, ApiError> {
     let Start { after, allow_gaps } = request::query(&uri)?;
     let after: Option<Cursor> = after.map(|it| it.parse()).transpose()?;
     api.require_module()?;
-    let (room, board) = (api.memory.lasting(2 * CHUNK_BYTES)?, api.game.board.clone());
+    let (room, board) = (api.memory.lasting(asker, 2 * CHUNK_BYTES)?, api.game.board.clone());
     let reading = api.consult(|board| match after {
         Some(cursor) => Some(Reading::after(cursor, allow_gaps)),
         None => board.view.is_level().then(|| board.feed.tail(allow_gaps)),
