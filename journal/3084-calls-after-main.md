@@ -8,4 +8,4 @@
 
 **Why it is open.** Each call could move to a new thread once its own is ending. But a lent string would die with that thread, a session's callback would run on it, and Windows lets no thread start while a library unloads. That was not built.
 
-**Test.** `known_issue_a_poll_works_after_main` in [`contract.c`](../crates/ffi/tests/contract.c).
+**Test.** `a_poll_works_after_main`, since [8423](8423-polls-after-main.md), in [`contract.c`](../crates/ffi/tests/contract.c).

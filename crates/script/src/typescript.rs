@@ -144,12 +144,23 @@ impl<'a> Visit<'a> for Survey<'_> {
     }
 
     fn visit_ts_enum_declaration(&mut self, it: &TSEnumDeclaration<'a>) {
+        let has_namesake = it
+            .body
+            .members
+            .iter()
+            .any(|member| member.id.static_name().as_str() == it.id.name.as_str());
         for member in &it.body.members {
             let symbol = self
                 .scoping
                 .get_binding(it.body.scope_id(), member.id.static_name().as_str().into());
             let is_known =
                 symbol.is_some_and(|it| self.scoping.get_enum_member_value(it).is_some());
+            if has_namesake && !is_known {
+                self.refuse(
+                    member.span,
+                    "an enum with a member of its own name needs constant values",
+                );
+            }
             let may_be_text = member.initializer.as_ref().is_some_and(|it| match it {
                 Expression::BinaryExpression(it) => it.operator == BinaryOperator::Addition,
                 other => !matches!(other, Expression::UnaryExpression(_)),

@@ -52,6 +52,7 @@ fn what_would_mean_something_else_is_refused_with_its_line() {
             "namespace N { export enum E { A } } namespace N { export enum E { B = 1 } }",
             "one block",
         ),
+        ("enum E { E = 2, B = E + [1].length }", "its own name"),
         ("enum E { A = +'5' }", "write the number"),
         ("enum E { A = '\\ud800' }", "surrogate"),
         ("String.raw`</script>`;", "tagged template"),
