@@ -10,7 +10,7 @@ use oxc_ast::ast::*;
 use oxc_ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc_ecmascript::BoundNames;
 use oxc_parser::Parser;
-use oxc_semantic::Scoping;
+use oxc_semantic::{Scoping, SymbolId};
 use oxc_span::{GetSpan, SPAN, SourceType, Span};
 
 use crate::translate::Mistake;
@@ -47,6 +47,8 @@ pub(crate) struct Survey<'s> {
     scoping: &'s Scoping,
     mistake: Option<Mistake>,
     is_in_enum: bool,
+    /// What `import * as` has made of JSON files. Those export only `default`, so any other member is undefined.
+    json_modules: Vec<SymbolId>,
     /// Where each member of an enum begins whose value is known only once it runs, and may be text.
     unsure: BTreeSet<u32>,
     around: Vec<Block>,
@@ -58,7 +60,9 @@ pub(crate) struct Survey<'s> {
 /// Refuses what cannot be mended, and gives what [`mend_enums`] needs.
 pub(crate) fn survey(program: &Program<'_>, scoping: &Scoping) -> Result<BTreeSet<u32>, Mistake> {
     let (mistake, is_in_enum, unsure, around, members, uses) = Default::default();
-    let mut it = Survey { scoping, mistake, is_in_enum, unsure, around, members, uses };
+    let json_modules = program.body.iter().filter_map(json_module).collect();
+    let mut it =
+        Survey { scoping, mistake, is_in_enum, json_modules, unsure, around, members, uses };
     it.visit_program(program);
     let exported = BTreeSet::from_iter(it.members.iter().map(|it| (&it.block.name, &it.name)));
     // The compiler takes such a name for the namespace's member, and oxc for a variable further out.
@@ -74,7 +78,24 @@ pub(crate) fn survey(program: &Program<'_>, scoping: &Scoping) -> Result<BTreeSe
     it.mistake.map_or(Ok(it.unsure), Err)
 }
 
+fn json_module(statement: &Statement<'_>) -> Option<SymbolId> {
+    let Statement::ImportDeclaration(import) = statement else { return None };
+    let is_json = import.source.value.to_ascii_lowercase().ends_with(".json");
+    import.specifiers.iter().flatten().find_map(|it| match it {
+        ImportDeclarationSpecifier::ImportNamespaceSpecifier(it) if is_json => {
+            Some(it.local.symbol_id())
+        }
+        _ => None,
+    })
+}
+
 impl Survey<'_> {
+    fn is_json_module(&self, it: &IdentifierReference<'_>) -> bool {
+        let reference = it.reference_id.get().map(|it| self.scoping.get_reference(it));
+        let symbol = reference.filter(|it| it.is_value()).and_then(|it| it.symbol_id());
+        symbol.is_some_and(|it| self.json_modules.contains(&it))
+    }
+
     fn refuse(&mut self, span: Span, words: &str) {
         self.mistake.get_or_insert_with(|| Mistake(span.start as usize, words.into()));
     }
@@ -124,7 +145,20 @@ impl<'a> Visit<'a> for Survey<'_> {
         self.around.pop();
     }
 
+    fn visit_static_member_expression(&mut self, it: &StaticMemberExpression<'a>) {
+        match &it.object {
+            Expression::Identifier(name)
+                if it.property.name == "default" && self.is_json_module(name) => {}
+            _ => walk::walk_static_member_expression(self, it),
+        }
+    }
+
     fn visit_identifier_reference(&mut self, it: &IdentifierReference<'a>) {
+        if self.is_json_module(it) {
+            let words =
+                format!("a JSON file has only a default export; write `import {} from`", it.name);
+            self.refuse(it.span, &words);
+        }
         let Some(reference) = it.reference_id.get().map(|it| self.scoping.get_reference(it)) else {
             return;
         };

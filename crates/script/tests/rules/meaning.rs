@@ -12,7 +12,7 @@ fn typed(before: &str, value: &str) -> Result<Module, String> {
     let game = format!("{IMPORT}\n{before}\nexport default class extends Game {{ it = {value}; }}");
     let items = "export enum Item { Ore = 'Ore', Two = 2 }\nexport interface Plot {}\nexport default interface Main {}";
     let index = "export * from './items.js'; export * as all from './items.js'; export { Item as default } from './items.js';";
-    load(&[("game.ts", &game), ("items.ts", items), ("index.ts", index)])
+    load(&[("game.ts", &game), ("items.ts", items), ("index.ts", index), ("a.json", "[7]")])
 }
 
 #[test]
@@ -53,6 +53,7 @@ fn what_would_mean_something_else_is_refused_with_its_line() {
             "one block",
         ),
         ("enum E { E = 2, B = E + [1].length }", "its own name"),
+        ("import * as prices from './a.json'; prices[0];", "only a default export"),
         ("enum E { A = +'5' }", "write the number"),
         ("enum E { A = '\\ud800' }", "surrogate"),
         ("String.raw`</script>`;", "tagged template"),
@@ -68,6 +69,8 @@ fn what_would_mean_something_else_is_refused_with_its_line() {
     }
     let merged = "const b = 1; namespace N { export const a = 2; } namespace N { const a = 3; export const c = a + b + N.a; }";
     assert_eq!(Playing::start(&typed(merged, "N.c").unwrap()).json()["it"], 6);
+    let whole = typed("import * as prices from './a.json';", "prices.default[0]");
+    assert_eq!(Playing::start(&whole.unwrap()).json()["it"], 7);
     typed("Promise.reject(1).catch(() => {});", "1").unwrap();
 }
 
