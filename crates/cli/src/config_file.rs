@@ -57,6 +57,10 @@ fn checked(flag: &Arg, value: Value) -> anyhow::Result<Vec<OsString>> {
     let mut words = Vec::new();
     for value in values {
         let word = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        ensure!(
+            !Path::new(&word).starts_with("~"),
+            "only a shell knows what `~` means; write the whole path"
+        );
         if let Err(error) = trial.try_get_matches_from_mut([&word]) {
             let why = std::error::Error::source(&error).map(ToString::to_string);
             bail!("{value} will not do: {}", why.as_deref().unwrap_or("see `run --help`"));

@@ -371,8 +371,9 @@ pub enum ModuleError {
     TooLarge,
     /// The peer was started with a module that is not its world's.
     #[error(
-        "this world has never had this module; start the peer without `game`, and have the owner patch \
-         the world with `murmuration game activate`, or host a new world in another directory"
+        "this data directory has never held this module; start the peer without `game`, and it fetches \
+         the world's rules. For new rules, have the owner run `murmuration game activate`, or host a new \
+         world in another directory"
     )]
     NotTheWorlds,
     /// The peer was to found a world whose module it lacks, so that nobody could ever play.

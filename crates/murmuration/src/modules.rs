@@ -31,11 +31,16 @@ impl WorldFile {
         module: &[u8],
         adjust: impl FnOnce(&mut World),
     ) -> Result<Self, FileError> {
+        let beside = path.with_added_extension("wasm");
+        let found = if_present(read_bounded(&beside)).map_err(FileError::at(&beside))?;
+        if found.is_some_and(|it| it != module) {
+            return Err(FileError::Exists(beside));
+        }
         let file = Self::create(path, |world| {
             adjust(world);
             world.set_module(blake3::hash(module).into());
         })?;
-        write_whole(&path.with_added_extension("wasm"), module, true).map(|()| file)
+        write_whole(&beside, module, true).map(|()| file)
     }
 }
 

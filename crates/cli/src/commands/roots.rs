@@ -24,7 +24,8 @@ pub struct Args {
 
     /// A fresh ticket, which has all three
     #[arg(long, group = "roots", conflicts_with_all = ["contacts", "trust", "lasting_contacts_of"])]
-    ticket: Option<Ticket>,
+    // The parser of flags would repeat a bad one, with its secret.
+    ticket: Option<String>,
 
     #[command(flatten)]
     peer: Peer,
@@ -32,6 +33,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let ticket = self.ticket.map(|text| text.parse::<Ticket>()).transpose()?;
         let file = self.lasting_contacts_of.as_deref().map(WorldFile::load).transpose()?;
         let mut roots = NewRoots {
             trust: self.trust,
@@ -41,13 +43,13 @@ impl Args {
             lasting_contacts: file.as_ref().map(|file| file.lasting_contacts.clone()),
         };
         let client = self.peer.client()?;
-        if let Some(given) = self.ticket.as_ref().map(|it| &it.world).or(file.as_ref()) {
+        if let Some(given) = ticket.as_ref().map(|it| &it.world).or(file.as_ref()) {
             let own: Ticket = client.ticket().await?.parse()?;
             anyhow::ensure!(
                 own.world.agrees_with(given),
                 "that is for another world, or another founding of it; ask for one from this peer's world"
             );
-            if let Some(ticket) = &self.ticket {
+            if let Some(ticket) = &ticket {
                 roots = ticket.roots();
                 roots.lasting_contacts.take_if(|_| ticket.has_older_list_than(&own.world));
             }

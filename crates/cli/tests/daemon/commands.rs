@@ -93,9 +93,12 @@ fn a_flag_beats_a_variable_and_a_variable_beats_the_file() {
         lines.find(|line| serde_json::from_str::<Value>(line).unwrap()["state"] == "live").map(drop)
     });
 
-    for (line, advice) in
-        [("lisen = 1", "`lisen`"), ("api = 7701", "`api`"), ("data = []", "one value")]
-    {
+    for (line, advice) in [
+        ("lisen = 1", "`lisen`"),
+        ("api = 7701", "`api`"),
+        ("data = []", "one value"),
+        ("data = '~/a'", "whole path"),
+    ] {
         fs::write(world.path("bad.toml"), line).unwrap();
         world.fails("run --config bad.toml", advice);
     }

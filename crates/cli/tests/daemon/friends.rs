@@ -34,6 +34,9 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     assert!(guest.get("/v1/ticket").ok()["ticket"].as_str().unwrap().starts_with("murm1"));
     let fresh = world.succeeds("status --ticket --data murmuration-host");
     world.succeeds(&format!("roots --data {data} --ticket {fresh}"));
+    let cut =
+        world.run(&format!("roots --data {data} --ticket {}", &fresh[..100]), b"").unwrap_err();
+    assert!(cut.contains("copy the whole of it") && !cut.contains(&fresh[..100]), "{cut}");
     let other = world.start_with("other", world.command(&format!("{HOST} --data other"))).live();
     let foreign = world.succeeds("status --ticket --data other");
     world.fails(&format!("roots --data {data} --ticket {foreign}"), "for another world");

@@ -73,6 +73,8 @@ fn a_host_starts_again_with_any_module_that_its_world_has_had_and_with_no_other(
     );
     host(dir.path(), Some(first.clone())).unwrap().stop().wait();
     assert!(refusal(patch.clone()).to_string().contains("game activate"));
+    // It may be a backup from before that patch, so it cannot speak for the world.
+    assert!(refusal(patch.clone()).to_string().contains("this data directory has never held"));
     let node = host(dir.path(), None).unwrap();
     let name = node.world_name();
     answer(node.keep_module(patch.clone())).unwrap();
@@ -167,6 +169,17 @@ fn a_world_file_is_founded_only_with_its_module_which_is_found_beside_it() {
     assert!(matches!(refusal, StartError::Module(ModuleError::NeededToFound)));
     fs::rename(dir.path().join("away"), &beside).unwrap();
     assert_eq!(answer(start(options, None).unwrap().fetch_module(hash)).unwrap(), bytes);
+}
+
+#[test]
+fn a_new_world_replaces_no_other_module() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, beside) = (dir.path().join("world"), dir.path().join("world.wasm"));
+    fs::write(&beside, module(1).0).unwrap();
+    let refusal = WorldFile::create_for_game(&path, &module(2).0, |_| {}).unwrap_err();
+    assert!(matches!(refusal, FileError::Exists(it) if it == beside) && !path.exists());
+    WorldFile::create_for_game(&path, &module(1).0, |_| {}).unwrap();
+    assert!(fs::read(beside).unwrap() == module(1).0);
 }
 
 #[test]
