@@ -6,7 +6,7 @@
 
 **Cause.** Outcomes were only in memory, and a restart computes only those after a snapshot. A missing one counted as "not put off".
 
-**Fix.** The peer appends the outcomes of its own moves to `DIR/outcomes`, and keeps the last 120,000. Each is written before its news counts as handled, and so before a later snapshot is stored. The thread that encodes a snapshot syncs the file first. So a crash or a power cut loses only outcomes that the game computes again, and no call waits for a sync.
+**Fix.** The peer appends the outcomes of its own moves to `DIR/outcomes`, and keeps at least the last 120,000. Each is written before its news counts as handled, and so before a later snapshot is stored. The thread that encodes a snapshot syncs the file first. So a crash or a power cut loses only outcomes that the game computes again, and no call waits for a sync.
 
 An outcome that the peer lacks is now 504 `unknown` with the cause `lost`. So is one from before a rescue, unless it was computed again, since the peer may have been away while the rescue replaced it.
 
@@ -14,6 +14,12 @@ An outcome that the peer lacks is now 504 `unknown` with the cause `lost`. So is
 |---|---|
 | Send these moves through the outbox, so that the world remembers their outcomes | Their payloads, keys and receipts would no longer be those of events, and one heavy move would hold up every other caller's |
 | Only answer 504 | Every repeat after a restart in a busy world would be unknown |
+
+**Mistakes in the first version,** which another model found:
+
+- It dropped the outcome with the lowest position. After a recovery had discarded 120,000 own moves, that was every new one. It now drops by age (`new_outcomes_are_kept_although_those_of_a_discarded_history_have_later_positions`).
+- It kept a false outcome after a desync was mended. A desync now empties the file, so earlier outcomes are unknown (`no_outcome_outlasts_a_desync`).
+- Once later tries named the first, a repeat across the update got `key_reused`. It now finds the earlier release's bare try (`a_repeat_finds_the_second_try_that_an_earlier_release_has_made`).
 
 **What is left.** A daemon that dies with a move on its way, and then skips to a snapshot past it, never computes that outcome, and answers `unknown`.
 

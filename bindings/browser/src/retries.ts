@@ -23,6 +23,8 @@ export class UsedKeys {
     let first: Use | undefined;
     this.#change(itemOf(hash), (uses) => {
       first = uses.find((it) => it[0] === hash);
+      // A host that has gone back to a backup has earlier rounds again, and this call's event may be in one of those.
+      if (first) first[1] = Math.min(first[1], round);
       return first ? uses : [...uses.slice(1 - KEYS_PER_ITEM), [hash, round, Math.ceil(Date.now() / 1000)]];
     });
     return first?.[1];

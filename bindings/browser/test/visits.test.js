@@ -123,6 +123,14 @@ describe("between visits", { concurrency: 3, timeout: 400_000 }, () => {
     assert.equal(first.retry, "Unknown");
   });
 
+  it("a key's first use goes back with its host's rounds", async () => {
+    const rounds = await (await chromium.tab()).evaluate(async () => {
+      const [{ UsedKeys }, { Shelf }] = await Promise.all([import("/retries.js"), import("/storage.js")]);
+      return [500, 100, 9000].map((round) => new UsedKeys(new Shelf({})).note("c0de", round) ?? null);
+    });
+    assert.deepEqual(rounds, [null, 100, 100]);
+  });
+
   it("a page joins from a sandboxed frame with a storage of its own, whatever objects inherit", async () => {
     const [{ printed }, page] = [await daemon("host"), await chromium.tab()];
     await page.setContent(`<iframe sandbox="allow-scripts" src="${page.url()}"></iframe>`);

@@ -188,7 +188,13 @@ impl Replay {
     pub(crate) fn open(&mut self) -> Result<bool, GameError> {
         let has_begun = self.begin_world()?;
         let module = self.game.as_ref().expect("it has begun").replicas[0].module();
-        let has_chosen = self.choose_topic(module)?;
+        let rescue =
+            self.rescues.0.first().filter(|it| it.base.position == self.position()).copied();
+        let has_chosen = match (self.choose_topic(module), rescue) {
+            // The snapshot's own module may be the one that nobody has.
+            (Err(GameError::Broken(_)), Some(it)) => self.choose_topic(it.terms.module())?,
+            (chosen, _) => chosen?,
+        };
         if has_begun && has_chosen {
             // It has told the news of every topic.
             (self.game, self.notes) = (None, Vec::new());

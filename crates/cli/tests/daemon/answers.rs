@@ -108,6 +108,20 @@ fn a_repeated_move_has_its_outcome_after_a_restart_and_is_unknown_if_that_is_los
 
 #[test]
 fn a_move_that_was_put_off_has_its_turn_when_it_is_repeated_after_a_restart() {
+    repeat_a_move_that_was_put_off(|_, _| {});
+}
+
+#[test]
+fn a_repeat_finds_the_second_try_that_an_earlier_release_has_made() {
+    repeat_a_move_that_was_put_off(|peer, first| {
+        let id = first["event"].as_str().unwrap().as_bytes();
+        let key = blake3::Hash::from(blake3::derive_key("murmuration move again", id)).to_hex();
+        peer.call("POST /v1/events", &[("idempotency-key", &key)], br#"["toil",200000]"#).ok();
+    });
+}
+
+/// `meanwhile` gets the news of the first try.
+fn repeat_a_move_that_was_put_off(meanwhile: impl FnOnce(&Peer, &Value)) {
     const HEAVY: &str = "count() { this.turns += 1; }
         toil(ctx, steps) { for (let i = 0; i < steps; i++); this.notes.toiled = (this.notes.toiled ?? 0) + 1; }";
     let rules = NOTES.replace("count: []", "count: [], toil: ['integer']");
@@ -125,6 +139,7 @@ fn a_move_that_was_put_off_has_its_turn_when_it_is_repeated_after_a_restart() {
     peer.call("POST /v1/batch", &[("content-type", "application/json")], batch.as_bytes()).ok();
     let first = peer.news("after=0").find(|it| it["position"] == 5).unwrap();
     assert!(first["outcome"]["reason"].as_str().unwrap().contains("make it again"), "{first}");
+    meanwhile(&peer, &first);
     bury(&peer);
     drop(peer);
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format::{StoredOutcome, read_checked, write_checked};
 use crate::envelope::pack;
-use crate::{News, Outcome, View, lock};
+use crate::{News, Outcome, View, Wait, lock};
 
 /// Ten minutes of 200 moves a second, which is as long as an idempotency key lasts.
 const MOST_OUTCOMES: usize = 120_000;
@@ -31,7 +31,8 @@ struct Book {
     folder: PathBuf,
     player: PeerId,
     most: usize,
-    entries: BTreeMap<Position, Entry>,
+    /// Those of each file. They go by age and not by position, since a recovery lowers the positions.
+    entries: [BTreeMap<Position, Entry>; 2],
     /// It is opened for the first write, and again after one that has failed.
     file: Option<File>,
     in_file: usize,
@@ -65,18 +66,23 @@ impl Outcomes {
 
     /// Writes down the outcome of one of the peer's moves, if the news has one. Call this before asking for more news.
     pub fn note(&self, news: &News, view: &View) {
-        if let News::Move { position, event, outcome, .. } = news
-            && let Some(book) = lock(&self.0).as_mut().filter(|it| it.player == event.broadcaster)
-        {
-            let (position, event, outcome) = (*position, hash_of(*event), outcome.clone());
-            book.put(Entry { position, event, rescued_at: view.rescued_at(), outcome });
+        match (news, lock(&self.0).as_mut()) {
+            (News::Move { position, event, outcome, .. }, Some(book))
+                if book.player == event.broadcaster =>
+            {
+                let (position, event, outcome) = (*position, hash_of(*event), outcome.clone());
+                book.put(Entry { position, event, rescued_at: view.rescued_at(), outcome });
+            }
+            // Any may have come of the wrong state, and a game that mends itself does not tell them again.
+            (News::Waiting(Wait::Desync, _), Some(book)) => book.clear(),
+            _ => {}
         }
     }
 
     /// The outcome that a move has had in a game which has passed it, if that is known.
     pub fn get(&self, position: Position, event: EventId, view: &View) -> Option<Outcome> {
         let book = lock(&self.0);
-        let entry = book.as_ref()?.entries.get(&position)?;
+        let entry = book.as_ref()?.get(position)?;
         // A rescue may have played the move again while this peer was away.
         let rescued_at = view.rescued_at();
         let stands = entry.rescued_at == rescued_at || entry.rescued_at.max(rescued_at) < position;
@@ -108,12 +114,12 @@ impl Book {
         let folder = folder.to_owned();
         let mut book = Self { folder, player, most, entries, file, in_file, is_synced, has_warned };
         for path in FILES.map(|it| book.folder.join(it)) {
+            book.turn_over();
             let bytes = fs::read(&path).unwrap_or_else(|error| {
                 (error.kind() != io::ErrorKind::NotFound).then(|| warn(&path, error));
                 Vec::new()
             });
             let mut rest = &bytes[..];
-            book.in_file = 0;
             while !rest.is_empty() {
                 match read_checked(&mut rest) {
                     Some(entry) => book.remember(entry),
@@ -124,16 +130,40 @@ impl Book {
         book
     }
 
+    fn get(&self, position: Position) -> Option<&Entry> {
+        self.entries.iter().rev().find_map(|it| it.get(&position))
+    }
+
     fn remember(&mut self, entry: Entry) {
-        self.entries.insert(entry.position, entry);
+        self.entries[1].insert(entry.position, entry);
         self.in_file += 1;
-        if self.entries.len() > self.most {
-            self.entries.pop_first();
+    }
+
+    /// The newer entries become the older. It closes their file, which Windows could not rename otherwise.
+    fn turn_over(&mut self) {
+        self.entries = [std::mem::take(&mut self.entries[1]), BTreeMap::new()];
+        (self.file, self.in_file) = (None, 0);
+    }
+
+    fn clear(&mut self) {
+        (self.entries, self.file, self.in_file) = Default::default();
+        for path in FILES.map(|it| self.folder.join(it)) {
+            match File::options()
+                .write(true)
+                .truncate(true)
+                .open(&path)
+                .and_then(|it| it.sync_all())
+            {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    tracing::error!(path = %path.display(), %error, "delete this file, whose outcomes may be false")
+                }
+                _ => {}
+            }
         }
     }
 
     fn put(&mut self, entry: Entry) {
-        if self.entries.get(&entry.position) == Some(&entry) {
+        if self.get(entry.position) == Some(&entry) {
             return;
         }
         let written = self.append(&entry);
@@ -146,8 +176,7 @@ impl Book {
     fn append(&mut self, entry: &Entry) -> io::Result<()> {
         let [old, path] = FILES.map(|it| self.folder.join(it));
         if self.in_file >= self.most {
-            // Windows cannot rename a file that is open.
-            (self.file, self.in_file) = (None, 0);
+            self.turn_over();
             fs::rename(&path, old)?;
         }
         let open = || File::options().append(true).create(true).open(&path);
@@ -216,6 +245,35 @@ mod tests {
             }
             let sizes = FILES.map(|it| fs::metadata(folder.path().join(it)).unwrap().len());
             assert!(sizes.iter().all(|it| *it < 40 * most as u64), "seed {seed}: {sizes:?}");
+        }
+    }
+
+    #[test]
+    fn new_outcomes_are_kept_although_those_of_a_discarded_history_have_later_positions() {
+        let (folder, view) = (tempfile::tempdir().unwrap(), View::default());
+        let outcomes = open(folder.path(), 4);
+        for position in (100..110).chain(1..10) {
+            outcomes.note(&news(position, Outcome::Taken), &view);
+            for it in [&outcomes, &open(folder.path(), 4)] {
+                assert_eq!(
+                    it.get(Position(position), event(position), &view),
+                    Some(Outcome::Taken)
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn no_outcome_outlasts_a_desync() {
+        let (folder, view) = (tempfile::tempdir().unwrap(), View::default());
+        let outcomes = open(folder.path(), 2);
+        (1..4).for_each(|it| outcomes.note(&news(it, Outcome::Taken), &view));
+        outcomes.note(&News::Waiting(Wait::Desync, String::new()), &view);
+        outcomes.note(&news(4, Outcome::Taken), &view);
+        for outcomes in [outcomes, open(folder.path(), 2)] {
+            let known =
+                [1, 2, 3, 4].map(|it| outcomes.get(Position(it), event(it), &view).is_some());
+            assert_eq!(known, [false, false, false, true]);
         }
     }
 

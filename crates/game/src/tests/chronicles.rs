@@ -130,3 +130,17 @@ fn the_rows_of_a_table_that_becomes_a_plain_field_are_deleted_before_that_is_set
     let (all, state) = lines(&town, &[], "0", None).unwrap();
     assert_eq!([&state_after(&all), &state["value"]], [&json!({"land": {"7": "north"}}); 2]);
 }
+
+#[test]
+fn a_replay_goes_on_from_the_base_of_a_rescue_without_the_module_that_was_lost() {
+    let [lost, _, mended] = &LEDGERS[0];
+    let mut town = Town::new(lost);
+    town.modules.clear();
+    let ann = town.join(1);
+    town.run_until(|it| it.peers[ann].waits_for(Wait::Rules).is_some());
+    assert_eq!(town.activate(ann, mended, true), Outcome::Taken);
+    town.play(ann, r#"["put",1]"#);
+    town.run_until(|it| it.peers[ann].screen.unsettled() == 0);
+    let (all, _) = lines(&town, &[(Bookmark::default(), Device::begin(lost))], "0", None).unwrap();
+    assert!(all.iter().any(|it| it["type"] == "move" && it["outcome"]["ok"] == true));
+}

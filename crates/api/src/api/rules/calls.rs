@@ -100,7 +100,9 @@ impl Api {
         let position = Position(accepted.position);
         let event = accepted.id.parse().expect("an event's ID can be read back");
         let outcome = self.consult(|board| {
-            (board.passed >= position).then(|| self.game.outcomes.get(position, event, &board.view))
+            let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
+            (is_sound && board.passed >= position)
+                .then(|| self.game.outcomes.get(position, event, &board.view))
         });
         let outcome = outcome.await.map_err(|refusal| {
             let why = refusal.problem.message;
@@ -185,7 +187,8 @@ pub(in crate::api) async fn play(
     api.recall(key, after);
     let (post, seen) = (Post { topic, payload: json }, api.game.board.borrow().passed);
     let mut accepted = api.publish(&caller, post.clone(), key, is_key_new)?.await?;
-    let again = Post { payload: try_again(&post.payload, Position(accepted.position)), ..post };
+    let again =
+        Post { payload: try_again(&post.payload, Position(accepted.position)), ..post.clone() };
     for _ in 0..MOST_RETRIES {
         let position = Position(accepted.position);
         if !api.outcome_of(&accepted).await?.is_put_off() {
@@ -199,7 +202,13 @@ pub(in crate::api) async fn play(
         let next = hex::encode(next);
         let key = key.and(Some(next.as_bytes()));
         api.recall(key, Some(position.0));
-        accepted = api.publish(&caller, again.clone(), key, false)?.await?;
+        accepted = match api.publish(&caller, again.clone(), key, false)?.await {
+            // A daemon of an earlier release has made that try, with the bare move.
+            Err(error) if error.problem.error == ErrorCode::KeyReused.to_string() => {
+                api.publish(&caller, post.clone(), key, false)?.await?
+            }
+            answer => answer?,
+        };
     }
     Ok(turn(api.outcome_of(&accepted).await?, Position(accepted.position), Some(accepted.id)))
 }
