@@ -44,6 +44,8 @@ pub(crate) enum Kind {
     Replaying,
     /// A plain move that it has given a turn.
     HadTurn,
+    /// How many timers had been set when the topics began to share their steps.
+    UnsharedTimers,
 }
 
 /// A clone shares all of it.

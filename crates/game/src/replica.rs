@@ -12,7 +12,7 @@ use crate::allowance::{Offer, Pools, RESULT_BYTE_STEPS, RULE_STEPS};
 use crate::envelope::{Body, pack, unwrap};
 use crate::library::{Call, Halt, Library, Rule};
 use crate::news::{FAILED, PUT_OFF};
-use crate::record::{Player, Record};
+use crate::record::{Kind, Player, Record, key};
 use crate::share::Share;
 use crate::terms::Terms;
 use crate::{Cursor, News, Outcome, fitness};
@@ -146,8 +146,12 @@ impl Replica {
             next.head.pools = Pools::new(share);
         }
         // An entry that the last rules could use may be too large for these.
-        let before =
-            if share.limits() == self.head.pools.share.limits() { before } else { &nothing };
+        let before = if share.limits() == self.head.pools.share.limits() {
+            before
+        } else {
+            next.record.put(&key(Kind::UnsharedTimers, &[]), &self.head.timers_set);
+            &nothing
+        };
         let mut deleted = self.record.declared();
         deleted.retain(|it| self.state.field(it).is_none());
         if abi == 1 {
@@ -393,9 +397,13 @@ impl Replica {
         (player, sponsor): (Option<PeerId>, Option<PeerId>),
         terms: Grant,
     ) -> Result<Option<Ran>, Halt> {
-        let (offer, limits) = (self.offer(sponsor), self.head.pools.share.limits());
+        let (offer, mut limits) = (self.offer(sponsor), self.head.pools.share.limits());
         let (steps, prepaid, is_whole) = match terms {
             Grant::Whole => (limits.steps, 0, true),
+            Grant::Unshared(prepaid) => {
+                limits = Limits::RULE;
+                (limits.steps, prepaid, true)
+            }
             Grant::Offered(prepaid) => {
                 (offer.steps().saturating_sub(RULE_STEPS), prepaid, offer.is_whole())
             }
@@ -475,6 +483,8 @@ pub(crate) enum Grant {
     Offered(u64),
     /// As many as any rule may have, whatever the pools hold.
     Whole,
+    /// As many as a rule had before the topics shared their steps, and so many more that have been paid for.
+    Unshared(u64),
 }
 
 impl Cursor {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_chain::types::{PeerId, World};
 use murmuration_client::showdown::{Showdown, Tally};
+use murmuration_module::Verdict;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::RESULT_BYTE_STEPS;
@@ -172,10 +173,15 @@ impl Replica {
         let prepaid = result.as_ref().map_or(0, |it| it.get().len() as u64 * RESULT_BYTE_STEPS);
         let drawn = self.record.drawn(serial);
         let rule = Rule::Timer(&timer.json, result.as_deref().or(drawn.as_deref()));
-        let Some(ran) = self.run(stage, rule, (None, timer.sponsor), Grant::Offered(prepaid))?
-        else {
-            return Ok(false);
-        };
+        let payer = (None, timer.sponsor);
+        let mut ran = self.run(stage, rule, payer, Grant::Offered(prepaid))?;
+        // A patch that lowers the limits must not cost a timer that was set under the higher ones.
+        if ran.as_ref().is_some_and(|it| matches!(it.verdict, Verdict::Failed(..)))
+            && self.record.get(&key(Kind::UnsharedTimers, &[])).is_some_and(|it: u64| serial < it)
+        {
+            ran = self.run(stage, rule, payer, Grant::Unshared(prepaid))?;
+        }
+        let Some(ran) = ran else { return Ok(false) };
         if timer.ends_showdown {
             self.record.close_showdown(serial);
         } else if drawn.is_some() {

@@ -125,7 +125,7 @@ fn a_patch_loses_no_waiting_timer_and_lowers_no_limit_unless_the_owner_accepts_t
     assert_needs_consent(
         &mut played(&light),
         &farm(1, "mow"),
-        r#"timer ["reap"]"#,
+        r#"waiting ["reap"]"#,
         "failing-timers",
     );
     assert_needs_consent(
@@ -137,6 +137,13 @@ fn a_patch_loses_no_waiting_timer_and_lowers_no_limit_unless_the_owner_accepts_t
     let mut town = played(&of_abi_1(&heavy));
     town.accepted = vec!["fewer-steps".into()];
     assert_needs_consent(&mut town, &heavy, "ran out of its", "failing-timers");
+    // The timer that was waiting still has its steps, and a later one does not.
+    town.push(PeerId([9; 32]), Post { topic: "0".parse().ok(), payload: ACT.into() });
+    town.time += Duration::from_secs(2_000_000);
+    town.converge();
+    let game = lock(&town.peers[0].screen.desk.tray).game.clone().unwrap();
+    let rows = |topic: &str| game.replica(topic.parse().ok().as_ref()).unwrap().state.count("land");
+    assert_eq!((rows("31"), rows("0")), (20_000, 0));
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Trial<'_> {
             );
             self.harms.insert(FEWER_STEPS.into(), words);
         }
-        if let Some(why) = self.probes.failing_timer(before, old_module, after, has < had)? {
+        if let Some(why) = self.probes.failing_timer(before, old_module, after)? {
             self.note(FAILING_TIMERS, after, why);
         }
         Ok(())

@@ -176,21 +176,15 @@ impl<'a> Probes<'a> {
         before: &Replica,
         old: Option<ModuleId>,
         after: &Replica,
-        must_try_all: bool,
     ) -> Result<Option<String>, Halt> {
         let (mut kinds, record) = (BTreeSet::new(), &before.record);
-        let most_steps = if must_try_all { Limits::LARGE.steps } else { TIMER_STEPS };
         for kind in [Kind::Timer, Kind::Backlog, Kind::Wish] {
             // Each key ends with the serial number, and a wish begins with its timer.
             for (id, bytes) in record.under::<16>(&key(kind, &[])) {
                 let Ok(timer) = postcard::from_bytes::<Timer>(bytes) else { continue };
                 let name = timer.json.split(|it| b",:".contains(it)).next().map(<[u8]>::to_vec);
                 let is_new_kind = kinds.len() < MOST_KINDS && kinds.insert(name);
-                if self.timer_steps > most_steps && must_try_all {
-                    return Ok(Some(
-                        "too many timers wait to try them all with fewer steps".into(),
-                    ));
-                } else if self.timer_steps > most_steps && !is_new_kind {
+                if self.timer_steps > TIMER_STEPS && !is_new_kind {
                     continue;
                 }
                 let id = u128::from_be_bytes(id);
@@ -211,7 +205,8 @@ impl<'a> Probes<'a> {
                 let prepaid = result_bytes as u64 * RESULT_BYTE_STEPS;
                 let mut fails = |module, replica: &Replica| {
                     let limits = replica.head.pools.share.limits();
-                    let limits = Limits { steps: limits.steps + prepaid, ..limits };
+                    let limits =
+                        Limits { steps: limits.steps + prepaid, prepaid_steps: prepaid, ..limits };
                     let ran =
                         self.run((module, &mut replica.state.clone()), rule, replica, limits)?;
                     self.timer_steps += ran.steps;
@@ -225,7 +220,7 @@ impl<'a> Probes<'a> {
                 {
                     let call = String::from_utf8_lossy(&timer.json);
                     return Ok(Some(format!(
-                        "the waiting timer {call:.200} would fail and be lost: {words}"
+                        "a timer such as the waiting {call:.200} would fail and be lost: {words}"
                     )));
                 }
             }
