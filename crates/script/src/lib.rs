@@ -61,6 +61,9 @@ pub enum BuildError {
     },
 }
 
+/// What is wrong, at an offset of a file.
+struct Mistake(usize, String);
+
 /// Builds the `.js` or `.ts` file at `path`, whose default export extends `Game`.
 ///
 /// The same files give the same bytes, in any folder and with any line endings.

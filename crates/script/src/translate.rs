@@ -13,13 +13,10 @@ use oxc_syntax::module_record::ModuleRecord;
 use oxc_transformer::{TransformOptions, Transformer};
 
 use crate::section::Source;
-use crate::{BuildError, typescript};
+use crate::{BuildError, Mistake, typescript};
 
 /// Gives the name of the file that an import means, or says why there is none.
 type Resolve<'a> = &'a mut dyn FnMut(&str) -> Result<String, String>;
-
-/// What is wrong, at an offset of the file.
-pub(crate) struct Mistake(pub usize, pub String);
 
 /// A file as it is packed, and the names that pass between it and others.
 #[derive(Default)]

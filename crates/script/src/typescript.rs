@@ -13,7 +13,7 @@ use oxc_parser::Parser;
 use oxc_semantic::{Scoping, SymbolId};
 use oxc_span::{GetSpan, SPAN, SourceType, Span};
 
-use crate::translate::Mistake;
+use crate::Mistake;
 
 /// The compiler would put the values of a `declare const enum` in place of its members, so here it must exist.
 pub(crate) fn define_const_enums(program: &mut Program<'_>) {
