@@ -4,7 +4,9 @@ use murmuration::{Cause, ErrorCode, Status};
 
 /// A peer's reason for its state, with how to do what that asks for.
 pub(crate) fn explain(status: &Status) -> String {
+    let is_keyless = status.shortfall.as_ref().is_some_and(|it| it.keyless == it.seats);
     let how = match status.cause {
+        Cause::FolderIsCopy if is_keyless => "`murmuration world recover`",
         Cause::GivenUp => "`murmuration repair`",
         Cause::ConflictingProofs => "a new --data, or --trust-folder",
         Cause::FolderIsCopy | Cause::FolderIsBehind => "`murmuration roots` or --trust-folder",
@@ -29,7 +31,8 @@ pub fn remedy(code: ErrorCode) -> Option<&'static str> {
             Some("use --join CONTACT or --found, or `murmuration join TICKET`")
         }
         ErrorCode::AlreadyFounded => Some(
-            "pass --join CONTACT in place of --found, or run `murmuration join TICKET` or `murmuration world new`",
+            "run `murmuration join TICKET` with this --data, or `run` with --join CONTACT in place of --found, \
+             or `murmuration world new`",
         ),
         ErrorCode::LogDamaged => {
             Some("to join, use `run --join CONTACT`, or `murmuration join TICKET` with this --data")

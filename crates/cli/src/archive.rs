@@ -13,7 +13,6 @@ use murmuration::{
 };
 use tracing::warn;
 
-const FOLDER: &str = "archive";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a failed read doubles up to this. A guess.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -29,7 +28,7 @@ pub struct Archive(PathBuf);
 impl Archive {
     /// That of a data directory, which need not have one.
     pub fn of(data_dir: &Path) -> Self {
-        Self(data_dir.join(FOLDER))
+        Self(data_dir.join(murmuration::ARCHIVE))
     }
 
     /// A peer goes on archiving until the folder is deleted, so that no start without the flag drops its history.
@@ -189,3 +188,6 @@ impl Reader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -88,6 +88,15 @@ pub enum LogError {
         /// The last segment that will be set aside.
         through: u64,
     },
+    /// The same in the history that the peer has fetched.
+    #[error(
+        "fetched history is damaged, up to {}; start the peer, which sets that aside and fetches it again",
+        path.display()
+    )]
+    FetchedHistoryDamaged {
+        /// The last file that is damaged.
+        path: PathBuf,
+    },
     /// Only a check reports this. The peer mends it, and goes on.
     #[error(
         "the checkpoint in segment {segment} of the log is damaged; start the peer, which mends it from its spare copy"
@@ -266,6 +275,12 @@ pub enum Stopped {
         /// Whether its leave was sealed. If not, it was in reach of no quorum, and has changed nothing.
         is_half_done: bool,
     },
+    /// It left while another peer was still fetching a snapshot, a module or history from it.
+    #[error(
+        "this peer has left while another was still fetching the game's state or history from it; \
+         it may have the only copy, so start it again until the others have caught up"
+    )]
+    StillSending,
     /// It was stopped or dropped.
     #[error("this peer was shut down; start it again to resume")]
     Shutdown,
@@ -407,6 +422,7 @@ impl Coded for LogError {
             Self::Io(error) => error.code(),
             Self::Damaged { .. }
             | Self::OldHistoryDamaged { .. }
+            | Self::FetchedHistoryDamaged { .. }
             | Self::CheckpointDamaged { .. }
             | Self::Unlinked { .. }
             | Self::Shortened { .. }
@@ -466,7 +482,7 @@ impl Coded for Stopped {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Left => ErrorCode::Left,
-            Self::StillNeeded { .. } => ErrorCode::Holding,
+            Self::StillNeeded { .. } | Self::StillSending => ErrorCode::Holding,
             Self::Shutdown => ErrorCode::ShutDown,
             Self::WrongWorld(_) => ErrorCode::WrongWorld,
             Self::Barred(_) => ErrorCode::Barred,

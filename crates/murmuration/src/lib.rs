@@ -43,6 +43,7 @@ pub mod forks;
 mod game_files;
 #[cfg(feature = "lab")]
 pub mod lab;
+mod lingering;
 mod log;
 #[doc(hidden)]
 pub mod logging;
@@ -106,7 +107,7 @@ pub use disk::start::check_start;
 #[doc(hidden)]
 pub use disk::{
     data_dir::HAS_GAME, secret_file::create_private_dir, secret_file::link_target,
-    secret_file::write_whole,
+    secret_file::write_whole, start::ARCHIVE,
 };
 pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};

@@ -212,6 +212,20 @@ fn the_owner_recovers_a_world_from_a_copy_of_one_folder_with_or_without_its_vote
 }
 
 #[test]
+fn a_lone_hosts_backup_with_no_vote_key_names_the_recovery_that_it_needs() {
+    let world = World::new();
+    world.found("a").publish(b"kept").ok();
+    world.shell("cp -a a copy && rm copy/vote-key");
+    let peer = world.start("copy", "");
+    eventually("it says what to do", || {
+        let reason = peer.status()["reason"].to_string();
+        (reason.contains("world recover") && !reason.contains("trust")).then_some(())
+    });
+    world.run("world recover --world world --data copy", b"recover\n").unwrap();
+    assert_eq!(peer.live().publish(b"next").ok()["position"], 2);
+}
+
+#[test]
 fn a_peer_that_has_lost_its_log_comes_back_with_its_first_command_after_that_contact_has_gone() {
     let world = World::new();
     let mut a = world.found("a");

@@ -147,6 +147,35 @@ fn an_archive_shows_any_state_through_a_patch_and_keeps_its_log_after_a_plain_st
 }
 
 #[test]
+fn an_archive_fetches_the_modules_of_events_that_a_later_search_brings() {
+    let world = plots();
+    let host = world.start("a", "--found").playing();
+    let source = fs::read_to_string(world.path("plots.js")).unwrap();
+    for tax in 1..=2 {
+        world.build("patch", &source.replace("land = {};", &format!("land = {{}}; tax = {tax};")));
+        world.orders("game activate patch.wasm --data a");
+    }
+    let archive = world.start("b", &format!("--archive --join {}", host.contact)).playing();
+    let modules = || Vec::from_iter(fs::read_dir(world.path("b/modules")).unwrap().flatten());
+    while !world.path("b/log/0000000003.seg").exists() {
+        leases(&host, (0..500).map(|it| (it % 100, "x".repeat(1000), FOR_GOOD)));
+    }
+    eventually("it has a snapshot", || archive.status()["snapshots"].get(2).map(drop));
+    assert_eq!(modules().len(), 3);
+    drop((archive, host));
+
+    // The activations are in the segment that is lost, and their only holder is away.
+    fs::remove_file(world.path("b/log/0000000001.seg")).unwrap();
+    modules().iter().for_each(|it| fs::remove_file(it.path()).unwrap());
+    let archive = world.start("b", "");
+    let first = |peer: &Peer| peer.items("after=0").next().unwrap();
+    assert!(first(&archive)["position"] != 1);
+    let _host = world.start("a", &format!("--join {}", archive.contact)).live();
+    eventually("it has the events", || (first(&archive)["position"] == 1).then_some(()));
+    eventually("it has every module", || (modules().len() == 3).then_some(()));
+}
+
+#[test]
 fn a_replay_has_the_draws_that_joins_ask_for_and_agrees_with_the_snapshots() {
     const PURSES: &str = r#"import { Game } from "murmuration-peer";
         export default class extends Game {

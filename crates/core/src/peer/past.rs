@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Peer;
 use crate::store::record::Record;
-use crate::types::{Phase, Position};
+use crate::types::{PeerId, Phase, Position, Time};
 
 /// About so many members of any world fetch all the history that they have skipped...
 const KEEPERS: u64 = 32;
@@ -56,6 +56,11 @@ impl Peer {
         let is_stuck = self.end.is_some()
             || (!self.may_backfill() && self.phase(self.cx.net.now).0 == Phase::Holding);
         self.later_backfill.take().or(is_stuck.then(Vec::new))
+    }
+
+    /// The peers that are fetching a snapshot, a module or earlier history from this one, or are about to.
+    pub fn takers(&self, now: Time) -> impl Iterator<Item = PeerId> {
+        self.server.takers(now)
     }
 
     fn may_backfill(&self) -> bool {

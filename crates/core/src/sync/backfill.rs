@@ -82,7 +82,7 @@ struct Job {
     /// Whether it waits for other silent servers than that.
     is_patient: bool,
     is_repeated: bool,
-    /// How long it has asked since the last round came, while the peer followed the world, and when it last counted.
+    /// How long it has asked since the last round came, and when it last counted.
     in_vain: Duration,
     counted_at: Time,
 }
@@ -192,9 +192,7 @@ impl Backfill {
             job.into()
         });
         let passed = cx.net.now.since(std::mem::replace(&mut job.counted_at, cx.net.now));
-        if !cx.is_stalled() {
-            job.in_vain += passed.min(PAUSE);
-        }
+        job.in_vain += passed.min(PAUSE);
         if cx.net.now >= job.paused_until {
             let expected = job.enlist(cx, own, named);
             self.done = job.advance(cx, wanted, &expected);

@@ -310,3 +310,10 @@ fn a_stretch_is_fetched_from_a_holder_that_lacks_only_empty_rounds_at_its_end() 
         assert_eq!(events.starts_with(&village.houses[0].events[..through]), !lacks_an_event);
     }
 }
+
+#[test]
+fn a_backfill_gives_up_on_a_holder_that_is_gone_although_the_world_holds() {
+    let (mut village, gap) = leap_with_one_holder(0);
+    (0..4).for_each(|it| village.kill(it));
+    assert!(village.tries_for(gap, 400.0).is_some_and(|it| it.is_empty()));
+}

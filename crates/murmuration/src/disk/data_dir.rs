@@ -312,7 +312,11 @@ impl DataDir {
 
     /// What has been fetched of the rounds that the log has skipped.
     pub fn past(&self, log: &Log) -> Result<Past, LogError> {
-        Past::open(Files::new(self.path.join("log").join("past")).under(self.claim.clone()), log)
+        Past::open(self.past_files(), log)
+    }
+
+    fn past_files(&self) -> Files {
+        Files::new(self.path.join("log").join("past")).under(self.claim.clone())
     }
 
     /// The log's files.
@@ -379,7 +383,9 @@ pub fn verify_log(data_dir: &Path) -> Result<LogSummary, StartError> {
     let evidence = writer.map(|writer| Evidence::read(data_dir, writer)).transpose()?;
     let synced = evidence.and_then(|it| it.own).map(|stamp| stamp.progress);
     let is_being_cut = is_unfinished(&dir)?;
-    Ok(log::verify(&mut dir.files(), writer, synced.filter(|_| !is_being_cut))?)
+    let summary = log::verify(&mut dir.files(), writer, synced.filter(|_| !is_being_cut))?;
+    log::verify_past(&dir.past_files())?;
+    Ok(summary)
 }
 
 pub(crate) const PLAN: &str = "repair";

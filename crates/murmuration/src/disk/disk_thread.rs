@@ -10,6 +10,7 @@ use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
+use crate::disk::anchors;
 use crate::disk::data_dir::{DataDir, Snapshots};
 use crate::disk::doubts::Doubts;
 use crate::disk::spent_keys::SpentKeysFile;
@@ -33,7 +34,7 @@ enum Query {
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
     Past(Cursor, Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
     FillPast((Search, Range<Position>), Vec<Record>, oneshot::Sender<()>),
-    Unfound(bool, oneshot::Sender<Vec<Range<Position>>>),
+    Wanted(Option<Position>, oneshot::Sender<Vec<(Search, Range<Position>)>>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
@@ -127,10 +128,10 @@ impl DiskHandle {
         done
     }
 
-    /// What the peer has [searched for in vain](Past::unfound).
-    pub fn unfound(&self, for_readers: bool) -> Pending<Vec<Range<Position>>> {
+    /// What is [to be searched for](Past::wanted).
+    pub fn wanted(&self, reader: Option<Position>) -> Pending<Vec<(Search, Range<Position>)>> {
         let (reply, ranges) = Pending::new(Vec::new());
-        let _ = self.jobs.send(Job::Read(Query::Unfound(for_readers, reply)));
+        let _ = self.jobs.send(Job::Read(Query::Wanted(reader, reply)));
         ranges
     }
 
@@ -198,7 +199,7 @@ fn serve(
     let (mut appends, mut spent_keys) = (Vec::new(), SpentKeysFile::new(dir.path()));
     let (mut own, mut queries) = (VecDeque::new(), VecDeque::new());
     let mut is_own_turn = false;
-    let mut open = true;
+    let (mut open, mut has_warned) = (true, false);
     while open {
         let is_idle = own.is_empty() && queries.is_empty();
         let first = is_idle.then(|| jobs.recv().unwrap_or(Job::Close));
@@ -230,6 +231,11 @@ fn serve(
             dir.trim(&mut log, snapshot)?;
             past.trim(&log)?;
             dir.keep_spare(&mut log, &appends);
+            if let Err(error) = anchors::renew(dir.path(), &log, &appends)
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "no snapshot is kept with the log, so stop this peer to back it up");
+            }
             appends.clear();
             *lock(stats) = past.stats(&log);
         }
@@ -255,9 +261,7 @@ fn serve(
                 *lock(stats) = past.stats(&log);
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
-            Some(Query::Unfound(for_readers, reply)) => {
-                drop(reply.send(past.unfound(&log, for_readers)))
-            }
+            Some(Query::Wanted(reader, reply)) => drop(reply.send(past.wanted(&log, reader))),
             Some(Query::FillPast(wanted, records, reply)) => {
                 past.fill(&log, wanted, records)?;
                 past.trim(&log)?;

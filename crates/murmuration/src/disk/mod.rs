@@ -1,5 +1,6 @@
 //! The data directory, apart from the [log](crate::log).
 
+pub(crate) mod anchors;
 pub(crate) mod claim;
 mod claiming;
 pub(crate) mod data_dir;

@@ -120,7 +120,7 @@ impl SnapshotStore {
     }
 
     pub fn path(&self, position: Position) -> PathBuf {
-        self.dir.join(format!("{:020}", position.0))
+        self.dir.join(name_of(position))
     }
 
     /// The usual name of a snapshot's file, and the one that it gets if another has that.
@@ -344,6 +344,16 @@ impl SnapshotStore {
             Some(Snapshot { position, bytes }).filter(|it| Manifest::of(it) == Some(manifest))
         })
     }
+}
+
+/// The usual name of a snapshot's file.
+pub(crate) fn name_of(position: Position) -> String {
+    format!("{:020}", position.0)
+}
+
+/// Which snapshot a file says that it holds.
+pub(crate) fn offer_in(path: &Path) -> Option<Offer> {
+    Some(read_header(path).ok()?.manifest.offer())
 }
 
 /// The position that a file's name gives.

@@ -5,13 +5,27 @@ use std::path::Path;
 use murmuration_core::{Config, Identity, LogIndex, Output, Peer, Record, Time};
 
 use crate::date::today;
+use crate::disk::anchors;
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::ModuleStore;
+use crate::disk::secret_file::if_present;
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
 use crate::log::{self, Log};
 use crate::seam::{Disk, Wrapper};
-use crate::{Options, StartError, World, random};
+use crate::{FileError, Options, StartError, World, random};
+
+/// The folder whose presence makes a peer an archive.
+#[doc(hidden)]
+pub const ARCHIVE: &str = "archive";
+/// An archive's retention, which no disk reaches.
+const ARCHIVE_BYTES: u64 = (u32::MAX as u64) << 20;
+
+fn is_archive(data_dir: &Path) -> Result<bool, FileError> {
+    let path = data_dir.join(ARCHIVE);
+    let found = if_present(std::fs::metadata(&path)).map_err(FileError::at(&path))?;
+    Ok(found.is_some_and(|it| it.is_dir()))
+}
 
 /// A locked and checked directory.
 pub(crate) struct Opened {
@@ -36,6 +50,10 @@ pub(crate) fn open(
 ) -> Result<Opened, StartError> {
     let mut dir = DataDir::open(&options.data_dir)?;
     crate::disk::repair::finish(&dir)?;
+    // Whichever program opens an archive's directory, it drops no history.
+    if is_archive(&options.data_dir)? {
+        options.retention_bytes = options.retention_bytes.max(ARCHIVE_BYTES);
+    }
     let files: Box<dyn Disk> = Box::new(dir.files());
     let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
     let (mut log, mut recovered) = dir.open_log(disk, options.retention_bytes)?;
@@ -58,6 +76,7 @@ pub(crate) fn open(
         }
     }
     let snapshot_store = dir.snapshot_store(&recovered)?;
+    anchors::restore(dir.path(), &mut log, &snapshot_store)?;
     // This needs no room on the disk, and all that follows does.
     dir.trim(&mut log, snapshot_store.manifests().last().map(|newest| newest.offer().position))?;
     let usage = dir.vet(options, &mut log, &mut recovered)?;

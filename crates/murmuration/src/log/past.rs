@@ -7,12 +7,14 @@
 //! Later searches also look for what damage has taken from any of these logs. Only retention deletes a sound layer.
 
 mod layer;
+mod loans;
 
 use std::ops::Range;
 
 use murmuration_core::{Gap, Position, Read, Record};
 
 use self::layer::Layer;
+use self::loans::Loans;
 use super::segment::Segment;
 use super::{Files, Log, LogStats};
 use crate::stream::feed::{Cursor, Deliveries};
@@ -29,12 +31,15 @@ type Looked<T> = Result<Result<T, LogError>, LogError>;
 pub(crate) enum Search {
     First,
     Later,
+    /// It is for one stretch, which is only [lent](loans) to a reader.
+    Loan,
 }
 
 pub(crate) struct Past {
     /// The first layer's. The others have numbered folders in it.
     files: Files,
     layers: Vec<Layer>,
+    loans: Loans,
 }
 
 impl Log {
@@ -43,8 +48,8 @@ impl Log {
         self.retention_bytes > Options::RETENTION_BYTES
     }
 
-    /// Whether readers are given a hole's events. They are not given what precedes the start that the peer was given, since a
-    /// game that reads from 0 counts on that gap to load a snapshot.
+    /// Whether every reader is given a hole's events. One that begins at 0 is not given what precedes the start that the
+    /// peer was given, since a game counts on that gap to load a snapshot.
     fn is_awaited(&self, hole: &Range<Position>) -> bool {
         let first = self.segments.iter().find_map(Segment::start);
         self.is_archive() || hole.start > Position(0) || first != Some(hole.end)
@@ -87,6 +92,26 @@ fn count(ranges: &[Range<Position>]) -> u64 {
     ranges.iter().map(|it| it.end.since(it.start)).sum()
 }
 
+/// Checks the logs in `files`, and changes nothing.
+pub(crate) fn verify_past(files: &Files) -> Result<(), LogError> {
+    for index in 0.. {
+        let mut layer = if index == 0 { files.again() } else { files.folder(index) };
+        if !layer.exists()? {
+            break;
+        }
+        match super::verify(&mut layer, None, None) {
+            Err(
+                LogError::OldHistoryDamaged { through: segment }
+                | LogError::Damaged { segment, .. },
+            ) => {
+                return Err(LogError::FetchedHistoryDamaged { path: layer.path(segment) });
+            }
+            outcome => _ = outcome?,
+        }
+    }
+    Ok(())
+}
+
 impl Past {
     /// Opens what `files` have of the holes in the `first` log.
     pub fn open(files: Files, first: &Log) -> Result<Self, LogError> {
@@ -94,7 +119,7 @@ impl Past {
         while files.folder(layers.len()).exists()? {
             layers.push(Layer::open(files.folder(layers.len()), first)?);
         }
-        Ok(Self { files, layers })
+        Ok(Self { files, layers, loans: Loans::default() })
     }
 
     fn logs(&self) -> impl Iterator<Item = &Log> {
@@ -127,8 +152,30 @@ impl Past {
         Some((hole.start.max(self.head()), hole.end))
     }
 
-    /// What the peer lacks and no first search will bring: all of it, or what is `for_readers`.
-    pub fn unfound(&self, first: &Log, for_readers: bool) -> Vec<Range<Position>> {
+    /// What a reader at a position would have a search made for, or else a peer that keeps history.
+    pub fn wanted(&self, first: &Log, reader: Option<Position>) -> Vec<(Search, Range<Position>)> {
+        let kept = self.unfound(first, reader.is_some());
+        let mut wanted = Vec::from_iter(kept.into_iter().map(|it| (Search::Later, it)));
+        let Some(position) = reader else { return wanted };
+        let (awaited, hidden): (Vec<_>, Vec<_>) =
+            first.holes().partition(|it| first.is_awaited(it));
+        let (dropped, held) = (self.dropped(first), self.readable());
+        let gaps =
+            awaited.into_iter().chain(first.losses()).map(|it| it.start..it.end.min(dropped));
+        let gaps = joined(gaps.chain(hidden.into_iter().filter(|_| position > Position(0))));
+        wanted.extend(
+            gaps.into_iter().flat_map(|it| without(it, &held)).map(|it| (Search::Loan, it)),
+        );
+        wanted.sort_by_key(|it| it.1.start);
+        wanted
+    }
+
+    fn readable(&self) -> Vec<Range<Position>> {
+        joined(self.runs().into_iter().chain(self.loans.runs()))
+    }
+
+    /// What the peer lacks, has room for, and no first search will bring: all of it, or what is `for_readers`.
+    fn unfound(&self, first: &Log, for_readers: bool) -> Vec<Range<Position>> {
         let holes = first.holes().filter(|it| !for_readers || first.is_awaited(it));
         let mut lacks = Vec::from_iter(holes.map(|it| it.start..it.end.min(self.head())));
         if !for_readers {
@@ -182,7 +229,8 @@ impl Past {
     ) -> Result<(), LogError> {
         if search == Search::First && wanted.end > self.head() {
             return self.layers[0].fill(first, wanted.end, records);
-        } else if records.is_empty() {
+        } else if search == Search::Loan || records.is_empty() {
+            self.loans.add(records);
             return Ok(());
         }
         let count = self.layers.len();
@@ -195,6 +243,7 @@ impl Past {
 
     /// Keeps all logs within the retention. A layer goes altogether once retention has dropped what follows it.
     pub fn trim(&mut self, first: &Log) -> Result<(), LogError> {
+        self.loans.expire();
         let (mut room, mut dropped) = (first.room(), first.dropped);
         for (index, layer) in self.layers.iter_mut().enumerate() {
             let Some(log) = &mut layer.log else { continue };
@@ -256,11 +305,12 @@ impl Past {
     }
 
     pub fn checksum_at(&mut self, first: &Log, position: Position) -> Looked<Option<u32>> {
-        let mut gaps = first.holes().filter(|it| first.is_awaited(it)).chain(first.losses());
+        let mut gaps = first.holes().chain(first.losses());
         if !gaps.any(|it| it.start < position && position <= it.end) {
             return Ok(Ok(None));
         }
-        self.look(first, |log| log.checksum_at(position))
+        let stored = self.look(first, |log| log.checksum_at(position))?;
+        Ok(stored.map(|it| it.or_else(|| self.loans.checksum_at(position))))
     }
 
     /// What a reader at `cursor` gets in place of the `first` log's lost gap `through` a position: events, or else one
@@ -273,16 +323,20 @@ impl Past {
     ) -> Looked<Option<Deliveries>> {
         let after = cursor.position;
         let is_met = |it: &Range<Position>| after < it.end && it.end <= through;
-        let hole = first.holes().find(is_met).filter(|it| first.is_awaited(it));
+        let met = first.holes().find(is_met);
+        let hole = met.clone().filter(|it| first.is_awaited(it));
         let meets_loss = first.losses().any(|it| is_met(&it));
-        if hole.is_some() || meets_loss {
+        if hole.is_some() || meets_loss || (met.is_some() && after > Position(0)) {
+            let mut passed = Cursor { late_reports: 0, ..cursor };
             let has_it = |layer: &&mut Layer| layer.runs().iter().any(|it| it.contains(&after));
-            if let Some(layer) = self.layers.iter_mut().find(has_it) {
-                let mut passed = Cursor { late_reports: 0, ..cursor };
-                let mut batch = match layer.look(first, |log| log.deliveries(passed))? {
-                    Ok(Some(batch)) => batch,
+            let batch = match self.layers.iter_mut().find(has_it) {
+                Some(layer) => match layer.look(first, |log| log.deliveries(passed))? {
+                    Ok(Some(batch)) => Some(batch),
                     none => return Ok(none),
-                };
+                },
+                None => self.loans.deliveries(passed),
+            };
+            if let Some(mut batch) = batch {
                 let within = batch.iter().take_while(|(delivery, ..)| {
                     let is_within = passed.position < through;
                     passed.pass(delivery);
@@ -299,7 +353,7 @@ impl Past {
                 }
                 through = through.min(searched);
             }
-            let next = self.runs().into_iter().map(|it| it.start).find(|&it| it > after);
+            let next = self.readable().into_iter().map(|it| it.start).find(|&it| it > after);
             through = through.min(next.unwrap_or(through));
         }
         let gap = Delivery::Gap(Gap::Lost { after, through });

@@ -3,6 +3,7 @@
 //! What it does not find may be at a peer that is away. So a reader's lost gap is always the answer of a search that has
 //! just ended, and the peers that keep history search again from time to time.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -43,13 +44,16 @@ impl State {
             batch.truncate(gap.map_or(usize::MAX, |it| it.0));
             return Ok(Some(batch));
         };
-        // A gap that is not among these is newer than this call.
-        let unfound = self.disk.unfound(true).await;
+        // A search may fill the gap between these calls, and retention may open one.
+        let mut wanted = self.disk.wanted(Some(cursor.position)).await;
         let batch = self.disk.past(cursor, through).await?;
-        let end = batch.iter().flatten().next().and_then(|it| end_of_gap(&it.0));
-        let overlaps = |it: &&Range<_>| cursor.position < it.end && Some(it.start) < end;
-        let Some(after) = unfound.iter().find(overlaps).map(|it| it.start.max(cursor.position))
-        else {
+        let Some(end) = batch.iter().flatten().next().and_then(|it| end_of_gap(&it.0)) else {
+            return Ok(batch);
+        };
+        wanted.extend(self.disk.wanted(Some(cursor.position)).await);
+        let overlapping =
+            wanted.iter().filter(|(_, it)| cursor.position < it.end && it.start < end);
+        let Some(after) = overlapping.map(|it| it.1.start.max(cursor.position)).min() else {
             return Ok(batch);
         };
         let answers = |(range, at): &(Range<_>, _)| range.contains(&after) && *at + FRESH >= since;
@@ -86,15 +90,17 @@ impl State {
         end
     }
 
-    /// Searches once more for positions that were not found.
-    async fn search_again(&self, mut wanted: Range<Position>) {
+    /// Searches once more for positions that were not found or not kept.
+    async fn search_again(&self, search: Search, mut wanted: Range<Position>) {
         while !wanted.is_empty() {
             let stretch = lock(&self.peer).seek_past_again(Some(wanted.clone()));
-            match stretch {
-                Some(records) => {
-                    wanted.start = self.keep_found(Search::Later, wanted.clone(), records).await
-                }
-                None => sleep(LOOK.0).await,
+            let Some(records) = stretch else {
+                sleep(LOOK.0).await;
+                continue;
+            };
+            wanted.start = self.keep_found(search, wanted.clone(), records).await;
+            if search == Search::Loan {
+                break;
             }
         }
         lock(&self.peer).seek_past_again(None);
@@ -152,12 +158,27 @@ pub(crate) async fn keep_searching(state: Arc<State>) {
             (pause, due) = (PAUSE.0, Instant::now());
         }
         let asked = std::mem::take(&mut *lock(&state.demand.again));
+        let mut searched = BTreeSet::new();
         let is_due = unfound > 0 && Instant::now() >= due;
         let wants_all = is_due && (is_archive || lock(&state.peer).keeps_history());
-        if wants_all || !asked.is_empty() {
-            for range in state.disk.unfound(!wants_all).await {
-                if wants_all || asked.iter().any(|it| range.contains(it)) {
-                    state.search_again(range).await;
+        for position in asked {
+            let wanted = state.disk.wanted(Some(position)).await;
+            let Some((search, mut range)) = wanted.into_iter().find(|it| it.1.contains(&position))
+            else {
+                continue;
+            };
+            if search == Search::Loan {
+                range.start = position;
+            }
+            // One search answers all the readers in its range.
+            if searched.insert((range.start, range.end)) {
+                state.search_again(search, range).await;
+            }
+        }
+        if wants_all {
+            for (search, range) in state.disk.wanted(None).await {
+                if searched.insert((range.start, range.end)) {
+                    state.search_again(search, range).await;
                 }
             }
         }

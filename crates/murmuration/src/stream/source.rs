@@ -120,7 +120,7 @@ impl Source {
     async fn awaits_past(&self, position: Position, since: Instant) -> Result<bool, Stopped> {
         let cursor = Cursor { position, late_reports: usize::MAX };
         let stats = self.state.disk.stats();
-        let lacks_any = stats.awaited.is_some() || stats.unfound > 0;
+        let lacks_any = position < stats.retained_after;
         Ok(lacks_any && self.deliveries(cursor, since).await?.is_none())
     }
 

@@ -157,3 +157,107 @@ fn an_archive_that_returns_replays_what_it_has_missed() {
         assert!(next_item(&mut stream).unwrap() == delivery);
     }
 }
+
+#[test]
+fn a_check_finds_damage_in_fetched_history() {
+    let game = fast_world(10);
+    let (_, options) = backfilled(&game);
+    verify_log(&options.data_dir).unwrap();
+    flip(&files(&options.data_dir.join("log/past"), "seg")[1], |length| length / 2);
+    assert_eq!(verify_log(&options.data_dir).unwrap_err().code(), ErrorCode::LogDamaged);
+}
+
+#[test]
+fn any_program_that_opens_an_archives_directory_keeps_its_history() {
+    let mut game = fast_world(10);
+    let (ann, _) = aged_world(&game);
+    ann.stop().wait();
+    fs::create_dir(ann.options().data_dir.join(ARCHIVE)).unwrap();
+    game.retention_bytes = 1 << 20;
+    assert_eq!(game.run(ann.options().clone()).stats().log.retained_after, Position(0));
+}
+
+/// One peer has leapt and has no room for what it has fetched. The other has started at its ticket.
+#[test]
+fn a_reader_that_resumes_gets_skipped_history_that_its_peer_does_not_keep() {
+    let mut game = fast_world(10);
+    let (ann, first_ticket) = aged_world(&game);
+    let end = ann.status().position;
+    let all = read(&ann, Bookmark::default(), end);
+    for (name, ticket, bytes) in [("bob", first_ticket, 2 << 20), ("cat", ann.ticket(), 1 << 30)] {
+        game.retention_bytes = bytes;
+        let node = game.run(Options::join(&ticket, game.dir.path().join(name)).unwrap());
+        answer(node.live()).unwrap();
+        if name == "bob" {
+            read(&node, all[all.len() / 2].1, end);
+            assert!(node.stats().log.retained_after > all[99].1.position);
+        }
+        assert!(read(&node, all[99].1, end) == all[100..], "{name}");
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match file.file_type().unwrap().is_dir() {
+            true => copy(&file.path(), &to.join(file.file_name())),
+            false => drop(fs::copy(file.path(), to.join(file.file_name()))),
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_a_running_host_has_a_state_in_either_order_of_copying() {
+    let mut game = fast_world(10);
+    game.retention_bytes = 3 << 20;
+    let (ann, _) = aged_world(&game);
+    let play = || {
+        for _ in 0..20 {
+            publish(&ann, &["a move"]);
+            let place = ann.place();
+            ann.put_snapshot(place, place.position.to_string()).wait().unwrap();
+            until(|| ann.status().sealed_snapshot.is_some_and(|it| it.position == place.position));
+        }
+    };
+    let (own, [early, late]) =
+        (&ann.options().data_dir, ["early", "late"].map(|it| game.dir.path().join(it)));
+    for backup in [&early, &late] {
+        play();
+        pass_checkpoint(&ann);
+        play();
+        copy(own, backup);
+    }
+    ann.stop().wait();
+    let between = game.dir.path().join("between");
+    for (from, to) in [(&early, &between), (&late, &early), (&between, &late)] {
+        fs::create_dir_all(to).unwrap();
+        fs::rename(from.join("snapshots"), to.join("snapshots")).unwrap();
+    }
+    for data_dir in [early, late] {
+        let mut options = ann.options().clone();
+        (options.data_dir, options.trust_folder) = (data_dir, true);
+        let host = game.run(options);
+        let snapshot = answer(host.snapshot(Position(0))).unwrap().expect("it has no state");
+        assert_eq!(snapshot.bytes, snapshot.position.to_string());
+        let items = read(&host, snapshot.bookmark(), host.place().position);
+        assert!(items.iter().all(|it| matches!(it.0, Delivery::Event(_))));
+    }
+}
+
+#[test]
+fn a_host_that_quits_first_lets_a_friend_fetch_the_only_state() {
+    let game = Game::new(20);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    (options.found, options.upload_limit) = (true, Some(500_000));
+    let ann = game.run(options);
+    publish(&ann, &["a move"]);
+    let mut state = vec![0; 3_000_000];
+    fastrand::Rng::with_seed(0).fill(&mut state);
+    ann.put_snapshot(ann.place(), state.clone()).wait().unwrap();
+    until(|| ann.status().sealed_snapshot.is_some());
+    let bob = game.enter("bob", Some(&ann));
+    let fetch = bob.snapshot(Position(0));
+    until(|| bob.snapshot_progress().is_some_and(|it| it.0 > 0) || !bob.snapshots().is_empty());
+    answer(ann.leave()).unwrap();
+    assert!(answer(fetch).unwrap().is_some_and(|it| it.bytes == state));
+}
