@@ -26,3 +26,5 @@ Damage is searched for by the later search and not the first, since the first wa
 **Tests.** In `tests/games/history.rs`: `a_lone_host_loses_only_the_damaged_stretches…`, `damage_to_the_record_of_a_hole…`, and `an_archive_gets_every_stretch_that_any_running_peer_has…`, which flips bytes and deletes files by a seed.
 
 **Cost.** Each start replays one stretch for each such hole. The unit of loss is a stretch, which is one segment unless the retention is under 8 MiB or the stretch is larger than that. `log verify` counts a missing stretch in the middle as a gap, and no longer fails. A peer that is given more than the default retention also fetches what a smaller one had dropped.
+
+**A fault of the first cure.** The search that now runs at a start could end just before a holder was back, and its answer then stood for any reader in the next 2 s. `a_lost_gap_is_never_final…` failed once on a busy machine, and this cause was read. A search that no reader has asked for now answers none.

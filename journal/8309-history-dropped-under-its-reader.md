@@ -4,7 +4,7 @@
 
 **How it showed.** A newcomer with a retention of 2 MiB leapt over 12 MiB. Its slow reader got a `lost` gap at every try, although a linked archive had the events. An exporter lost news in the same way. A peer that had lost its log fetched every event again, and still gave its cursor at position 100 a gap.
 
-**Causes.** `log/past` was trimmed with no regard for readers, and what it had dropped was never searched for again. All that precedes a peer's first checkpoint was hidden from every reader, where only one that begins at 0 needs that gap.
+**Causes.** `log/past` was trimmed with no regard for readers, and what it had dropped was never searched for again. All that precedes a peer's first checkpoint was hidden from every reader, where only one with no bookmark needs that gap.
 
 | Option | Verdict |
 |---|---|
@@ -14,4 +14,4 @@
 
 **Test.** `a_reader_that_resumes_gets_skipped_history_that_its_peer_does_not_keep`.
 
-**Cost.** Such a stretch is fetched twice. Up to four are in memory, each for a minute after its last use. A reader that resumes before its peer's ticket now waits for a search, where it got a gap at once. Once retention drops the record of the skip itself, the gap is final, as for any old event.
+**Cost.** Such a stretch is fetched twice. Up to four are in memory, each for a minute after its last use. A reader that resumes by a bookmark from before its peer's ticket now waits for a search, where it got a gap at once. Once retention drops the record of the skip itself, the gap is final, as for any old event.

@@ -31,8 +31,8 @@ pub fn remedy(code: ErrorCode) -> Option<&'static str> {
             Some("use --join CONTACT or --found, or `murmuration join TICKET`")
         }
         ErrorCode::AlreadyFounded => Some(
-            "run `murmuration join TICKET` with this --data, or `run` with --join CONTACT in place of --found, \
-             or `murmuration world new`",
+            "run `murmuration join TICKET` with this --data, or with `run` pass --join CONTACT in place of --found, \
+             or run `murmuration world new`",
         ),
         ErrorCode::LogDamaged => {
             Some("to join, use `run --join CONTACT`, or `murmuration join TICKET` with this --data")

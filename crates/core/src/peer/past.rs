@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::Peer;
 use crate::store::record::Record;
+use crate::sync::backfill::Backfill;
 use crate::types::{PeerId, Phase, Position, Time};
 
 /// About so many members of any world fetch all the history that they have skipped...
@@ -73,9 +74,13 @@ impl Peer {
 
     pub(super) fn advance_backfill(&mut self) {
         let Some(replica) = self.replica.as_ref().filter(|_| self.may_backfill()) else { return };
-        for backfill in [&mut self.backfill, &mut self.later_backfill] {
-            let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
-            backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
-        }
+        let mut advance = |backfill: &mut Backfill, other: &Backfill| {
+            if !backfill.gives_way_to(other) {
+                let (named, skipped) = (self.catchup.named(), self.catchup.skipped);
+                backfill.advance(&mut self.cx, replica.ledger(), named, skipped);
+            }
+        };
+        advance(&mut self.backfill, &self.later_backfill);
+        advance(&mut self.later_backfill, &self.backfill);
     }
 }

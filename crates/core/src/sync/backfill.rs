@@ -64,6 +64,8 @@ struct Job {
     stretches: VecDeque<[CheckpointId; 2]>,
     /// The first may stand for many, as the ledger's list is full. The checkpoint at its end names those.
     may_be_thinned: bool,
+    /// If nobody has that checkpoint, a later one names some of them. These may be tried, and the first is next.
+    listers: VecDeque<CheckpointId>,
     /// Logs drop their oldest rounds, so it bisects. This is the first stretch that is known to be retained, or the count.
     retained: usize,
     /// But a log can have holes too. So it does not pass over the next checkpoint that each source says that it has.
@@ -89,7 +91,7 @@ struct Job {
 
 enum Stage {
     Choosing,
-    /// It fetches the end of the first stretch, for its list.
+    /// It fetches the end of the first stretch or a later checkpoint, for its list.
     Listing(Assembly),
     /// It fetches the start of the stretch with this index.
     Probing(usize, Assembly),
@@ -145,6 +147,15 @@ impl Backfill {
         self.done.take()
     }
 
+    /// Whether it must wait for the `other` to finish a stretch. Two at once would ask a server for more than its rate
+    /// limit, and get nothing at all.
+    pub fn gives_way_to(&self, other: &Self) -> bool {
+        let is_replaying = |it: &&Job| matches!(it.stage, Stage::Replaying(_));
+        let [own, other] = [self, other].map(|it| it.job.as_deref().filter(is_replaying));
+        let is_receiving = |it: &Job| it.fetcher.objects().next().is_some();
+        own.is_some_and(|it| !is_receiving(it)) && other.is_some_and(is_receiving)
+    }
+
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         let Some(job) = &mut self.job else { return };
         job.fetcher.on_message(net, from, message);
@@ -174,6 +185,7 @@ impl Backfill {
             let mut job = Job {
                 stretches: VecDeque::new(),
                 may_be_thinned: false,
+                listers: VecDeque::new(),
                 retained: 0,
                 leads: BTreeMap::new(),
                 awaited_leads: (BTreeSet::new(), cx.net.now),
@@ -213,6 +225,9 @@ impl Job {
         }
         self.may_be_thinned = all.len() >= MAX_CHECKPOINTS
             && self.stretches.front().is_some_and(|it| it[0].round == Round(0));
+        // The ledger's own list is no news.
+        let is_lister = |it: &CheckpointId| it.round > Round(0) && it.round < ledger.head;
+        self.listers = all.into_iter().filter(|it| self.may_be_thinned && is_lister(it)).collect();
         self.retained = 0;
     }
 
@@ -253,18 +268,21 @@ impl Job {
         expected: &[PeerId],
     ) -> Option<Vec<Record>> {
         self.take_in(&mut cx.net);
-        let Some(&[_, end]) = self.stretches.front() else { return Some(Vec::new()) };
+        let Some(&[start, end]) = self.stretches.front() else { return Some(Vec::new()) };
         let needed = match &mut self.stage {
             Stage::Choosing => {
                 let index = self.retained / 2;
                 self.fetcher.cancel(|_| true);
                 // Two denials say nothing of the rounds between them.
                 self.fetcher.forget_what_they_lack();
-                if index > 0 {
-                    self.ask_for_leads(&mut cx.net);
+                let lister = self.listers.front().copied().unwrap_or(end);
+                if self.may_be_thinned {
+                    self.ask_for_leads(&mut cx.net, lister.round);
+                } else if index > 0 {
+                    self.ask_for_leads(&mut cx.net, start.round - 1);
                 }
                 self.stage = match self.may_be_thinned {
-                    true => Stage::Listing(Assembly::new(end)),
+                    true => Stage::Listing(Assembly::new(lister)),
                     false => Stage::Probing(index, Assembly::new(self.stretches[index][0])),
                 };
                 return None;
@@ -275,11 +293,12 @@ impl Job {
             }
             Stage::Listing(it) if let Some(ledger) = it.finish() => {
                 self.stretches.pop_front();
-                self.prepend(&ledger, wanted);
+                self.prepend(&ledger, &(wanted.start..wanted.end.min(end.position)));
                 self.stage = Stage::Choosing;
                 return None;
             }
             Stage::Probing(_, it) if let Some(ledger) = it.finish() => {
+                self.fetcher.cancel(|_| true);
                 self.stage = Stage::Replaying(Replay::from(Arc::new(ledger)));
                 return None;
             }
@@ -297,8 +316,8 @@ impl Job {
         None
     }
 
-    fn ask_for_leads(&mut self, net: &mut Net) {
-        let next = Object::NextCheckpoint(self.stretches[0][0].round - 1);
+    fn ask_for_leads(&mut self, net: &mut Net, after: Round) {
+        let next = Object::NextCheckpoint(after);
         self.leads.clear();
         for source in self.fetcher.sources() {
             self.leads.insert(source.id, None);
@@ -360,6 +379,7 @@ impl Job {
             let (records, tip) = (std::mem::take(records), tip.clone());
             self.stretches.pop_front();
             (self.retained, self.solo, self.fetcher.failures) = (0, None, 0);
+            self.fetcher.cancel(|_| true);
             self.fetcher.forget_what_they_lack();
             self.stage = match self.stretches.front() {
                 Some(next) if next[0] == end => Stage::Replaying(Replay::from(tip)),
@@ -394,13 +414,20 @@ impl Job {
             return self.paused_until = now + PAUSE;
         }
         let (silent, until) = &self.awaited_leads;
-        let is_bisecting = matches!(self.stage, Stage::Probing(1.., _));
-        if is_bisecting && now < *until && expected.iter().any(|it| silent.contains(it)) {
+        let has_asked = matches!(self.stage, Stage::Probing(1.., _) | Stage::Listing(_));
+        if has_asked && now < *until && expected.iter().any(|it| silent.contains(it)) {
             return;
         }
         let gone = match std::mem::replace(&mut self.stage, Stage::Choosing) {
-            // Logs also drop the checkpoint at the start of a quiet stretch.
-            Stage::Listing(it) => usize::from(it.id.round > Round(CHECKPOINT_ROUNDS)),
+            Stage::Listing(it) => {
+                let lead = self.leads.values().flatten().filter(|&&lead| lead > it.id.round).min();
+                self.listers.retain(|it| lead.is_some_and(|&lead| it.round >= lead));
+                if !self.listers.is_empty() {
+                    return;
+                }
+                // Logs also drop the checkpoint at the start of a quiet stretch.
+                usize::from(self.stretches[0][1].round > Round(CHECKPOINT_ROUNDS))
+            }
             Stage::Probing(index, _) => {
                 // A lead may begin a stretch with no event, and its source have the next one too.
                 let is_named = |it: &[CheckpointId; 2]| {

@@ -317,3 +317,30 @@ fn a_backfill_gives_up_on_a_holder_that_is_gone_although_the_world_holds() {
     (0..4).for_each(|it| village.kill(it));
     assert!(village.tries_for(gap, 400.0).is_some_and(|it| it.is_empty()));
 }
+
+#[test]
+fn two_searches_at_once_both_get_their_stretches_from_one_holder() {
+    let (mut village, gap) = leap_with_one_holder(0);
+    let Gap::Lost { after, through } = gap else { panic!("{gap:?}") };
+    let mut reached = [after; 2];
+    for _ in 0..1200 {
+        let stretches = village.with(NEWCOMER, |peer, _| {
+            let [first, later] = reached.map(|it| Some(it..through).filter(|it| !it.is_empty()));
+            peer.want_past(first);
+            [peer.take_past(), peer.seek_past_again(later)]
+        });
+        for (reached, stretch) in reached.iter_mut().zip(stretches) {
+            let Some(stretch) = stretch else { continue };
+            let [Record::Checkpoint(start), .., Record::Block(last)] = &stretch[..] else {
+                panic!("it has given up")
+            };
+            assert!(start.position() <= *reached, "it has passed over a stretch");
+            *reached = last.through();
+        }
+        if reached == [through; 2] {
+            return;
+        }
+        village.run(0.1);
+    }
+    panic!("they are stuck at {reached:?}");
+}

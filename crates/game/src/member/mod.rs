@@ -117,8 +117,14 @@ impl Shared {
             Manner { load: Module::load, has_one_topic: false, is_stepwise, predicts: true };
         let mut engine = Engine::new(self.desk.clone(), opening, manner);
         engine.shown = self.shown;
+        let mut exports = None;
         while !self.is_closed() && lock(&self.desk.tray).ended.is_none() {
             let seen = self.work.count();
+            let has_cursor = Some(opening.after.is_some() || lock(&self.desk.tray).held.is_some());
+            if has_cursor > exports {
+                exports = has_cursor;
+                saver::note_export(&self.node(), exports == Some(true));
+            }
             for order in orders.try_iter() {
                 match futures_executor::block_on(self.node().keep_module(order.module.clone())) {
                     Ok(_) => engine.patch(order),

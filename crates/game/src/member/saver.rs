@@ -163,3 +163,15 @@ pub(super) async fn keep_sealed(node: Node, folder: impl AsRef<Path>, own: Game)
 
 /// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
 pub(super) const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+/// Tells the peer whether the program exports its news. Its log then keeps all that follows the session's own snapshot.
+pub(super) fn note_export(node: &Node, exports: bool) {
+    let path = node.options().data_dir.join(murmuration::HAS_CURSOR);
+    if !exports {
+        _ = std::fs::remove_file(path);
+    } else if !matches!(path.try_exists(), Ok(true))
+        && let Err(error) = write_whole(&path, b"", true)
+    {
+        tracing::warn!(%error, "the log may drop events whose news has not been stored");
+    }
+}

@@ -74,3 +74,19 @@ fn a_newcomer_during_a_showdown_takes_the_same_snapshots_as_the_others() {
     until!(ann, bob => newest(&ann).is_some() && newest(&ann) == newest(&bob));
     assert!(!bob.has_waited_for(Wait::Desync));
 }
+
+#[test]
+fn a_session_that_holds_its_news_has_the_log_kept_until_one_opens_that_does_not() {
+    let world = World::new();
+    let node = Node::start(world.options("ann", None)).unwrap();
+    let note = node.options().data_dir.join(murmuration::HAS_CURSOR);
+    let until_noted = |is_noted| {
+        patiently(|| (note.exists() == is_noted).then_some(()).ok_or("it has not changed".into()))
+    };
+    let mut session = JsonSession::open(node.clone(), Opening::default()).unwrap();
+    session.hold(Some(session.cursor()));
+    until_noted(true);
+    drop(session);
+    let _next: Player = Player::new(node);
+    until_noted(false);
+}

@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `spare-checkpoint`, `has-game`, `log/`, `modules/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `spare-checkpoint`, `has-game`, `has-cursor`, `log/`, `modules/` and `snapshots/`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -31,6 +31,9 @@ const EDGE: &str = "log-edge";
 /// It is empty until a module has run the game.
 #[doc(hidden)]
 pub const HAS_GAME: &str = "has-game";
+/// A session that exports its news leaves this file. It must go on from a snapshot of its own, so the world's covers nothing.
+#[doc(hidden)]
+pub const HAS_CURSOR: &str = "has-cursor";
 const IDENTITY: &str = "identity";
 const SPARE: &str = "spare-checkpoint";
 
@@ -159,9 +162,10 @@ impl DataDir {
     /// [Trims](Log::trim) the log, and keeps its edge. That is not worth a sync, nor stopping for: without it, a
     /// reader at one position may be asked to load a snapshot.
     pub fn trim(&self, log: &mut Log, snapshot: Option<Position>) -> Result<(), LogError> {
-        let covered = snapshot.max(self.snapshots.sealed).unwrap_or_default();
-        let may_have_game = self.path.join(HAS_GAME).try_exists().unwrap_or(true);
-        let for_game = may_have_game.then_some(covered);
+        let may_have = |name| self.path.join(name).try_exists().unwrap_or(true);
+        let sealed =
+            self.snapshots.sealed.filter(|it| Some(*it) > snapshot && !may_have(HAS_CURSOR));
+        let for_game = may_have(HAS_GAME).then(|| sealed.or(snapshot).unwrap_or_default());
         // A game that has loaded it needs less with each snapshot of its own.
         let for_download = self.snapshots.awaited.map(|it| it.max(snapshot.unwrap_or_default()));
         log.kept_after = for_game.into_iter().chain(for_download).min();

@@ -14,7 +14,7 @@ use crate::disk::anchors;
 use crate::disk::data_dir::{DataDir, Snapshots};
 use crate::disk::doubts::Doubts;
 use crate::disk::spent_keys::SpentKeysFile;
-use crate::log::{Log, Past, Search};
+use crate::log::{Asker, Log, Past, Search};
 use crate::stream::feed::{Cursor, Deliveries};
 use crate::{LogError, LogStats, Pending, StartError, Stopped, lock};
 
@@ -32,9 +32,9 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
-    Past(Cursor, Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
+    Past((Asker, Cursor), Position, oneshot::Sender<Result<Option<Deliveries>, Stopped>>),
     FillPast((Search, Range<Position>), Vec<Record>, oneshot::Sender<()>),
-    Wanted(Option<Position>, oneshot::Sender<Vec<(Search, Range<Position>)>>),
+    Wanted(Asker, oneshot::Sender<Vec<(Search, Range<Position>)>>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
@@ -109,11 +109,11 @@ impl DiskHandle {
     /// What [takes the place](Past::deliveries) of a lost gap, unless that is being fetched or the log is closed.
     pub fn past(
         &self,
-        cursor: Cursor,
+        reader: (Asker, Cursor),
         through: Position,
     ) -> Pending<Result<Option<Deliveries>, Stopped>> {
         let (reply, batch) = Pending::new(Ok(None));
-        let _ = self.jobs.send(Job::Read(Query::Past(cursor, through, reply)));
+        let _ = self.jobs.send(Job::Read(Query::Past(reader, through, reply)));
         batch
     }
 
@@ -129,9 +129,9 @@ impl DiskHandle {
     }
 
     /// What is [to be searched for](Past::wanted).
-    pub fn wanted(&self, reader: Option<Position>) -> Pending<Vec<(Search, Range<Position>)>> {
+    pub fn wanted(&self, asker: Asker) -> Pending<Vec<(Search, Range<Position>)>> {
         let (reply, ranges) = Pending::new(Vec::new());
-        let _ = self.jobs.send(Job::Read(Query::Wanted(reader, reply)));
+        let _ = self.jobs.send(Job::Read(Query::Wanted(asker, reply)));
         ranges
     }
 
@@ -256,12 +256,12 @@ fn serve(
                 let batch = log.look(|log| log.deliveries(cursor))?;
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
-            Some(Query::Past(cursor, through, reply)) => {
-                let batch = past.deliveries(&log, cursor, through)?;
+            Some(Query::Past(reader, through, reply)) => {
+                let batch = past.deliveries(&log, reader, through)?;
                 *lock(stats) = past.stats(&log);
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
-            Some(Query::Wanted(reader, reply)) => drop(reply.send(past.wanted(&log, reader))),
+            Some(Query::Wanted(asker, reply)) => drop(reply.send(past.wanted(&log, asker))),
             Some(Query::FillPast(wanted, records, reply)) => {
                 past.fill(&log, wanted, records)?;
                 past.trim(&log)?;

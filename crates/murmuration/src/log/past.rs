@@ -35,6 +35,17 @@ pub(crate) enum Search {
     Loan,
 }
 
+/// Who wants history.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Asker {
+    /// The peer, so that the world keeps it.
+    Keeper,
+    /// A reader at the beginning, or at a bare position.
+    Reader,
+    /// A reader whose place has a checksum, and which has therefore read this world before.
+    Resumer,
+}
+
 pub(crate) struct Past {
     /// The first layer's. The others have numbered folders in it.
     files: Files,
@@ -48,8 +59,8 @@ impl Log {
         self.retention_bytes > Options::RETENTION_BYTES
     }
 
-    /// Whether every reader is given a hole's events. One that begins at 0 is not given what precedes the start that the
-    /// peer was given, since a game counts on that gap to load a snapshot.
+    /// Whether every reader is given a hole's events. Only one that [resumes](Asker::Resumer) is given what precedes the start
+    /// that the peer was given, since a game counts on that gap to load a snapshot.
     fn is_awaited(&self, hole: &Range<Position>) -> bool {
         let first = self.segments.iter().find_map(Segment::start);
         self.is_archive() || hole.start > Position(0) || first != Some(hole.end)
@@ -152,17 +163,19 @@ impl Past {
         Some((hole.start.max(self.head()), hole.end))
     }
 
-    /// What a reader at a position would have a search made for, or else a peer that keeps history.
-    pub fn wanted(&self, first: &Log, reader: Option<Position>) -> Vec<(Search, Range<Position>)> {
-        let kept = self.unfound(first, reader.is_some());
+    /// What a later search would be made for.
+    pub fn wanted(&self, first: &Log, asker: Asker) -> Vec<(Search, Range<Position>)> {
+        let kept = self.unfound(first, asker != Asker::Keeper);
         let mut wanted = Vec::from_iter(kept.into_iter().map(|it| (Search::Later, it)));
-        let Some(position) = reader else { return wanted };
+        if asker == Asker::Keeper {
+            return wanted;
+        }
         let (awaited, hidden): (Vec<_>, Vec<_>) =
             first.holes().partition(|it| first.is_awaited(it));
         let (dropped, held) = (self.dropped(first), self.readable());
         let gaps =
             awaited.into_iter().chain(first.losses()).map(|it| it.start..it.end.min(dropped));
-        let gaps = joined(gaps.chain(hidden.into_iter().filter(|_| position > Position(0))));
+        let gaps = joined(gaps.chain(hidden.into_iter().filter(|_| asker == Asker::Resumer)));
         wanted.extend(
             gaps.into_iter().flat_map(|it| without(it, &held)).map(|it| (Search::Loan, it)),
         );
@@ -318,7 +331,7 @@ impl Past {
     pub fn deliveries(
         &mut self,
         first: &Log,
-        cursor: Cursor,
+        (asker, cursor): (Asker, Cursor),
         mut through: Position,
     ) -> Looked<Option<Deliveries>> {
         let after = cursor.position;
@@ -326,7 +339,7 @@ impl Past {
         let met = first.holes().find(is_met);
         let hole = met.clone().filter(|it| first.is_awaited(it));
         let meets_loss = first.losses().any(|it| is_met(&it));
-        if hole.is_some() || meets_loss || (met.is_some() && after > Position(0)) {
+        if hole.is_some() || meets_loss || (met.is_some() && asker == Asker::Resumer) {
             let mut passed = Cursor { late_reports: 0, ..cursor };
             let has_it = |layer: &&mut Layer| layer.runs().iter().any(|it| it.contains(&after));
             let batch = match self.layers.iter_mut().find(has_it) {

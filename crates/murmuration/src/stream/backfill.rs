@@ -12,10 +12,10 @@ use std::time::Duration;
 use murmuration_core::Record;
 use tokio::time::{Instant, sleep};
 
-use crate::log::Search;
+use crate::log::{Asker, Search};
 use crate::node::State;
 use crate::stream::feed::{Cursor, Deliveries};
-use crate::{Delivery, Gap, LogStats, Position, Stopped, lock};
+use crate::{Bookmark, Delivery, Gap, LogStats, Position, Stopped, lock};
 
 /// Unless a reader waits or the peer is an archive, the game first has the line to itself for this long.
 const GRACE: Duration = Duration::from_secs(5);
@@ -31,7 +31,7 @@ impl State {
     /// while that is under way. The reader has waited `since` some time.
     pub async fn whole_deliveries(
         &self,
-        cursor: Cursor,
+        (cursor, place): (Cursor, Bookmark),
         since: Instant,
     ) -> Result<Option<Deliveries>, Stopped> {
         let mut batch = self.deliveries(cursor).await?;
@@ -44,13 +44,14 @@ impl State {
             batch.truncate(gap.map_or(usize::MAX, |it| it.0));
             return Ok(Some(batch));
         };
+        let asker = if place.checksum.is_some() { Asker::Resumer } else { Asker::Reader };
         // A search may fill the gap between these calls, and retention may open one.
-        let mut wanted = self.disk.wanted(Some(cursor.position)).await;
-        let batch = self.disk.past(cursor, through).await?;
+        let mut wanted = self.disk.wanted(asker).await;
+        let batch = self.disk.past((asker, cursor), through).await?;
         let Some(end) = batch.iter().flatten().next().and_then(|it| end_of_gap(&it.0)) else {
             return Ok(batch);
         };
-        wanted.extend(self.disk.wanted(Some(cursor.position)).await);
+        wanted.extend(self.disk.wanted(asker).await);
         let overlapping =
             wanted.iter().filter(|(_, it)| cursor.position < it.end && it.start < end);
         let Some(after) = overlapping.map(|it| it.1.start.max(cursor.position)).min() else {
@@ -68,7 +69,7 @@ impl State {
     /// Keeps the next stretch that a search has found, if any. Returns the position that it has got to.
     async fn keep_found(
         &self,
-        search: Search,
+        (asker, search): (Asker, Search),
         wanted: Range<Position>,
         records: Vec<Record>,
     ) -> Position {
@@ -79,7 +80,8 @@ impl State {
             _ => (wanted.end, wanted.end),
         };
         let passed_over = wanted.start..start;
-        if !passed_over.is_empty() {
+        // A keeper's search may have begun long before a reader came, and before a holder did.
+        if !passed_over.is_empty() && asker != Asker::Keeper {
             lock(&self.demand.again).retain(|it| !passed_over.contains(it));
             let mut in_vain = lock(&self.demand.in_vain);
             in_vain.retain(|(it, _)| it.start < passed_over.start || it.end > passed_over.end);
@@ -91,7 +93,7 @@ impl State {
     }
 
     /// Searches once more for positions that were not found or not kept.
-    async fn search_again(&self, search: Search, mut wanted: Range<Position>) {
+    async fn search_again(&self, search: (Asker, Search), mut wanted: Range<Position>) {
         while !wanted.is_empty() {
             let stretch = lock(&self.peer).seek_past_again(Some(wanted.clone()));
             let Some(records) = stretch else {
@@ -99,7 +101,7 @@ impl State {
                 continue;
             };
             wanted.start = self.keep_found(search, wanted.clone(), records).await;
-            if search == Search::Loan {
+            if search.1 == Search::Loan {
                 break;
             }
         }
@@ -132,7 +134,7 @@ pub(crate) async fn keep(state: Arc<State>) {
         };
         match (wanted, stretch) {
             (Some((after, through)), Some(records)) => {
-                state.keep_found(Search::First, after..through, records).await;
+                state.keep_found((Asker::Reader, Search::First), after..through, records).await;
             }
             (Some(_), None) => sleep(LOOK.0).await,
             (None, _) if missing.is_some() => {
@@ -162,7 +164,7 @@ pub(crate) async fn keep_searching(state: Arc<State>) {
         let is_due = unfound > 0 && Instant::now() >= due;
         let wants_all = is_due && (is_archive || lock(&state.peer).keeps_history());
         for position in asked {
-            let wanted = state.disk.wanted(Some(position)).await;
+            let wanted = state.disk.wanted(Asker::Resumer).await;
             let Some((search, mut range)) = wanted.into_iter().find(|it| it.1.contains(&position))
             else {
                 continue;
@@ -172,13 +174,13 @@ pub(crate) async fn keep_searching(state: Arc<State>) {
             }
             // One search answers all the readers in its range.
             if searched.insert((range.start, range.end)) {
-                state.search_again(search, range).await;
+                state.search_again((Asker::Resumer, search), range).await;
             }
         }
         if wants_all {
-            for (search, range) in state.disk.wanted(None).await {
+            for (search, range) in state.disk.wanted(Asker::Keeper).await {
                 if searched.insert((range.start, range.end)) {
-                    state.search_again(search, range).await;
+                    state.search_again((Asker::Keeper, search), range).await;
                 }
             }
         }

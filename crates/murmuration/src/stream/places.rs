@@ -94,7 +94,7 @@ impl State {
             }
         }
         // After a lost gap a reader keeps nothing of what it had read.
-        if is_ambiguous && !self.is_lost_after(position).await? {
+        if is_ambiguous && !self.is_lost_after(place).await? {
             return Err(Stopped::ChecksumNeeded(position));
         }
         Ok(Verdict::Stands(checked))
@@ -123,10 +123,10 @@ impl State {
         Ok(logged.unwrap_or_else(|| Err(self.why_stopped()))?.or_else(of_receipt))
     }
 
-    async fn is_lost_after(&self, position: Position) -> Result<bool, Stopped> {
+    async fn is_lost_after(&self, place: Bookmark) -> Result<bool, Stopped> {
         // A stream judges its place again once what follows has been fetched.
-        let cursor = Cursor { position, late_reports: usize::MAX };
-        let next = self.whole_deliveries(cursor, tokio::time::Instant::now()).await?;
+        let cursor = Cursor { position: place.position, late_reports: usize::MAX };
+        let next = self.whole_deliveries((cursor, place), tokio::time::Instant::now()).await?;
         Ok(next.is_none_or(|it| matches!(it.front(), Some((Delivery::Gap(Gap::Lost { .. }), ..)))))
     }
 }

@@ -66,7 +66,7 @@ impl Source {
             // A peer that is behind may have a checkpoint still to come at its last position.
             let is_level = has_been_live_for(round * LIVE_LAG.0 + LIVE_LAG.1);
             let is_early = place.position == head && !is_level;
-            let is_unfetched = self.awaits_past(place.position, since).await?;
+            let is_unfetched = self.awaits_past(place, since).await?;
             match self.state.verify(place).await {
                 // Only the events that it has skipped can show whether this place is among them.
                 Ok(Verdict::Stands(_)) if is_unfetched || place.position > head => {}
@@ -103,25 +103,25 @@ impl Source {
     /// A batch of what follows `cursor`, unless the peer has yet to fetch that. The reader has waited `since` then.
     async fn deliveries(
         &self,
-        cursor: Cursor,
+        (cursor, place): (Cursor, Bookmark),
         since: Instant,
     ) -> Result<Option<Deliveries>, Stopped> {
         if self.skips_past {
             return self.state.deliveries(cursor).await.map(Some);
         }
-        let batch = self.state.whole_deliveries(cursor, since).await?;
+        let batch = self.state.whole_deliveries((cursor, place), since).await?;
         if batch.is_none() {
             self.state.ask_for_past();
         }
         Ok(batch)
     }
 
-    /// Whether the peer has skipped what follows a position, and has yet to fetch it.
-    async fn awaits_past(&self, position: Position, since: Instant) -> Result<bool, Stopped> {
-        let cursor = Cursor { position, late_reports: usize::MAX };
+    /// Whether the peer has skipped what follows a place, and has yet to fetch it.
+    async fn awaits_past(&self, place: Bookmark, since: Instant) -> Result<bool, Stopped> {
+        let cursor = Cursor { position: place.position, late_reports: usize::MAX };
         let stats = self.state.disk.stats();
-        let lacks_any = position < stats.retained_after;
-        Ok(lacks_any && self.deliveries(cursor, since).await?.is_none())
+        let lacks_any = place.position < stats.retained_after;
+        Ok(lacks_any && self.deliveries((cursor, place), since).await?.is_none())
     }
 
     fn sits_alone(&self) -> bool {
@@ -165,7 +165,7 @@ impl Source {
                 let feed = self.feed.borrow_and_update();
                 (feed.head, feed.stopped.clone())
             };
-            let mut deliveries = self.deliveries(cursor, since).await?.unwrap_or_default();
+            let mut deliveries = self.deliveries((cursor, place), since).await?.unwrap_or_default();
             // The log is synced a moment before the peer announces that.
             let mut passed = cursor;
             deliveries.retain(|(delivery, ..)| {

@@ -261,3 +261,29 @@ fn a_host_that_quits_first_lets_a_friend_fetch_the_only_state() {
     answer(ann.leave()).unwrap();
     assert!(answer(fetch).unwrap().is_some_and(|it| it.bytes == state));
 }
+
+#[test]
+fn an_exporters_log_keeps_all_that_follows_its_own_snapshot_although_the_world_has_a_later_one() {
+    let mut game = fast_world(10);
+    let (ann, _) = aged_world(&game);
+    game.retention_bytes = 1 << 20;
+    let [bob, cat] = ["bob", "cat"].map(|name| {
+        let node = game.run(Options::join(&ann.ticket(), game.dir.path().join(name)).unwrap());
+        fs::write(node.options().data_dir.join(HAS_GAME), "").unwrap();
+        until(|| answer(node.snapshot(Position(0))).unwrap().is_some());
+        answer(node.live()).unwrap();
+        node
+    });
+    fs::write(bob.options().data_dir.join(HAS_CURSOR), "").unwrap();
+    let own = bob.snapshots()[0].position;
+    for _ in 0..5 {
+        pass_checkpoint(&ann);
+        ann.put_snapshot(ann.place(), "a later state").wait().unwrap();
+        run_to(&ann, ann.status().round.0 + 70);
+    }
+    until(|| cat.stats().log.retained_after > own && bob.place() == ann.place());
+    let start = bob.status().position;
+    publish(&ann, &["one more commit"]);
+    until(|| bob.status().position > start);
+    assert!(bob.stats().log.retained_after <= own);
+}
