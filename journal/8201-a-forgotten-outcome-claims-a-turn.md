@@ -19,6 +19,7 @@ An outcome that the peer lacks is now 504 `unknown` with the cause `lost`. So is
 
 - It dropped the outcome with the lowest position. After a recovery had discarded 120,000 own moves, that was every new one. It now drops by age (`new_outcomes_are_kept_although_those_of_a_discarded_history_have_later_positions`).
 - It kept a false outcome after a desync was mended. A desync now empties the file, so earlier outcomes are unknown (`no_outcome_outlasts_a_desync`).
+- A rescue can give an earlier try its turn while the call is open, and the last then has no outcome. The call said `lost`, and now looks at every try (`a_call_that_is_open_across_a_rescue_gets_the_outcome_of_the_try_that_counts`).
 - Once later tries named the first, a repeat across the update got `key_reused`. It now finds the earlier release's bare try (`a_repeat_finds_the_second_try_that_an_earlier_release_has_made`).
 
 **What is left.** A daemon that dies with a move on its way, and then skips to a snapshot past it, never computes that outcome, and answers `unknown`.

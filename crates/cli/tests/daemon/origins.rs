@@ -73,6 +73,46 @@ fn a_rescue_at_a_daemon_keeps_every_move_that_its_newest_snapshot_covers() {
 }
 
 #[test]
+fn a_call_that_is_open_across_a_rescue_gets_the_outcome_of_the_try_that_counts() {
+    let world = World::new();
+    world.build("endless", &MARKET.replace("i < 90000", "true"));
+    world.build("light", &MARKET.replace("i < 90000", "false"));
+    let host =
+        world.friend("host", "host --game endless.wasm --round-ms 50 --voters host").playing();
+    let guest = world.guest("guest", "host").playing();
+    host.count_up_to(500);
+    host.has_sealed(500);
+    drop(host);
+    ["host", "guest"].into_iter().for_each(|it| world.lose_module(it, "endless"));
+    fs::remove_file(world.path("endless.wasm")).unwrap();
+    let _host = world.friend("host", "host").lacks_rules();
+    let guest = guest.live().playing();
+
+    // Endless moves keep the call's own short of steps until the rescue.
+    let drain = || guest.publish_all(&vec![br#"["toil"]"#.to_vec(); 4]);
+    drain();
+    let answer = std::thread::scope(|scope| {
+        let call = scope.spawn(|| {
+            let call =
+                || guest.call("POST /v1/moves", &[("idempotency-key", "it")], br#"["toil"]"#);
+            let is_final = |it: &Value| it["error"].is_null() || it["cause"] == "lost";
+            eventually("it has an answer", || Some(call().json()).filter(is_final))
+        });
+        eventually("it is in the order", || {
+            (guest.get("/v1/keys/it").json()["fate"] == "delivered").then_some(())
+        });
+        let rescue =
+            scope.spawn(|| world.succeeds("game activate light.wasm --data host --rescue"));
+        while !rescue.is_finished() {
+            drain();
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        call.join().unwrap()
+    });
+    assert!(answer["ok"].is_boolean(), "{answer}");
+}
+
+#[test]
 fn a_rescue_never_begins_at_nothing_while_the_world_has_an_agreed_snapshot() {
     let world = World::with_market("--friends");
     let host = world.found("host").playing();

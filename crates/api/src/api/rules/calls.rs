@@ -120,6 +120,27 @@ impl Api {
         })
     }
 
+    /// The first of a move's tries that was not put off, or else the last. A rescue can give an earlier one its turn
+    /// while the call is open, and the later ones then have no outcome.
+    async fn deciding_try<'a>(
+        &self,
+        tries: &'a [Accepted],
+    ) -> Result<(&'a Accepted, Outcome), ApiError> {
+        let (last, earlier) = tries.split_last().expect("a move has a first try");
+        let outcome = match self.outcome_of(last).await {
+            Err(error) if error.problem.cause.is_none() => return Err(error),
+            outcome => outcome,
+        };
+        for it in earlier {
+            match self.outcome_of(it).await {
+                Ok(outcome) if !outcome.is_put_off() => return Ok((it, outcome)),
+                Err(error) if error.problem.cause.is_none() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok((last, outcome?))
+    }
+
     async fn order<T>(
         &self,
         order: impl FnOnce(oneshot::Sender<Result<T, GameError>>) -> Order,
@@ -186,13 +207,14 @@ pub(in crate::api) async fn play(
     })?;
     api.recall(key, after);
     let (post, seen) = (Post { topic, payload: json }, api.game.board.borrow().passed);
-    let mut accepted = api.publish(&caller, post.clone(), key, is_key_new)?.await?;
+    let mut tries = vec![api.publish(&caller, post.clone(), key, is_key_new)?.await?];
     let again =
-        Post { payload: try_again(&post.payload, Position(accepted.position)), ..post.clone() };
-    for _ in 0..MOST_RETRIES {
+        Post { payload: try_again(&post.payload, Position(tries[0].position)), ..post.clone() };
+    loop {
+        let (accepted, outcome) = api.deciding_try(&tries).await?;
         let position = Position(accepted.position);
-        if !api.outcome_of(&accepted).await?.is_put_off() {
-            break;
+        if !outcome.is_put_off() || tries.len() > MOST_RETRIES {
+            return Ok(turn(outcome, position, Some(accepted.id.clone())));
         }
         // Each try's key follows from the last one's event, so a repeated call finds the same tries and adds none.
         let next = blake3::derive_key("murmuration move again", accepted.id.as_bytes());
@@ -202,15 +224,14 @@ pub(in crate::api) async fn play(
         let next = hex::encode(next);
         let key = key.and(Some(next.as_bytes()));
         api.recall(key, Some(position.0));
-        accepted = match api.publish(&caller, again.clone(), key, false)?.await {
+        tries.push(match api.publish(&caller, again.clone(), key, false)?.await {
             // A daemon of an earlier release has made that try, with the bare move.
             Err(error) if error.problem.error == ErrorCode::KeyReused.to_string() => {
                 api.publish(&caller, post.clone(), key, false)?.await?
             }
             answer => answer?,
-        };
+        });
     }
-    Ok(turn(api.outcome_of(&accepted).await?, Position(accepted.position), Some(accepted.id)))
 }
 
 #[derive(Deserialize)]
