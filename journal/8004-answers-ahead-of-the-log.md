@@ -6,4 +6,6 @@
 
 **The fix.** A peer whose rounds were given up still stops at once, but says `holding` until its log has the recovery. Conflicting proofs are shown at once as before, since no repair depends on their note. An owner's command is confirmed once the log reaches the round that settled it. Each costs one sync.
 
+**A wrong first try** also held back `stands_through`. A session reads that as soon as its stream ends, and took its absence for conflicting proofs. An existing test showed it.
+
 **The tests.** Two stories in [`owner.rs`](../crates/core/tests/stories/owner.rs) freeze the disk at that moment. The two daemon tests have lost their waits again.

@@ -210,8 +210,7 @@ fn a_status_says_diverged_only_once_the_log_has_the_recovery() {
     village.houses[1].is_frozen = true;
     village.run(20.0);
     assert!(village.with(1, |peer, _| peer.given_up()).is_some());
-    let status = village.with(1, |peer, now| peer.status(now));
-    assert_eq!((status.phase, status.stands_through), (Phase::Holding, None));
+    assert_eq!(village.phase(1), Phase::Holding);
     village.houses[1].is_frozen = false;
     village.run(1.0);
     assert_eq!(village.phase(1), Phase::Diverged);
