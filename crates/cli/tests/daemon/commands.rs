@@ -143,3 +143,34 @@ fn a_command_whose_output_is_closed_does_its_work_and_keeps_its_exit_code() {
     fs::write(world.path("a/log/0000000001.seg"), [7; 4096]).unwrap();
     assert!(!unread("doctor --data a --world world"));
 }
+
+/// It looks for a token, and not at the folder's lock (journal 8701).
+#[test]
+#[should_panic(expected = "it says that a peer runs")]
+fn known_issue_status_takes_a_daemon_that_failed_to_start_for_a_peer_inside_a_game() {
+    let world = World::new();
+    drop(world.found("lost"));
+    fs::create_dir(world.path("new")).unwrap();
+    fs::copy(world.path("lost/identity"), world.path("new/identity")).unwrap();
+    world.fails(
+        "run --world world --data new --listen 127.0.0.1:0 --api 127.0.0.1:0 --found",
+        "founded",
+    );
+    let said = world.run("status --data new", b"").unwrap_err();
+    assert!(!said.contains("inside a game"), "it says that a peer runs: {said}");
+}
+
+/// It takes a missing owner's key for the sign of a copied world file (journal 8701).
+#[test]
+#[should_panic(expected = "it advises deleting the new world")]
+fn known_issue_a_studios_first_server_is_told_to_delete_its_folder() {
+    let keys = World::new();
+    let world = World::with(&format!("--round-ms 20 --voters {}", keys.succeeds("id --data a")));
+    fs::rename(keys.path("a"), world.path("a")).unwrap();
+    fs::remove_file(world.path("world.owner-key")).unwrap();
+    let mut server = world.found("a");
+    server.process.signal("TERM");
+    assert!(server.process.wait().success());
+    let log = fs::read_to_string(&server.log).unwrap();
+    assert!(!log.contains("delete this data directory"), "it advises deleting the new world");
+}

@@ -184,6 +184,13 @@ impl Peer {
         self.live()
     }
 
+    /// Whether something comes true within so many final rounds.
+    pub fn sees_within(&self, rounds: u64, holds: impl Fn() -> bool) -> bool {
+        let round = || self.status()["round"].as_u64().unwrap();
+        let end = round() + rounds;
+        eventually("the rounds have passed", || (round() > end || holds()).then(&holds))
+    }
+
     pub fn listen(&self) -> &str {
         self.contact.split_once('@').unwrap().1
     }

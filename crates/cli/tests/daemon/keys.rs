@@ -296,3 +296,28 @@ fn a_frame_that_was_sent_before_its_socket_opened_is_no_newer_than_it_is() {
         assert!(socket.read().unwrap().to_string().contains("position"), "{key}");
     }
 }
+
+/// That the folder has never run is taken to mean that its key has not (journal 8701).
+#[test]
+#[should_panic(expected = "it denies a delivered event")]
+fn known_issue_the_folder_in_which_a_key_was_made_denies_the_events_of_its_deployed_copy() {
+    let world = World::new();
+    let host = world.found("host");
+    let join = format!("--join {}", host.contact);
+    world.succeeds("id --data original");
+    for name in ["deployed", "spare"] {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-pR")
+                .args(["original", name].map(|it| world.path(it)))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    accepted(&world.start("deployed", &join).live(), b"pay");
+    drop(host);
+    let fate_at = |name| fate(&world.start(name, &join), &hex::encode("pay"));
+    assert_eq!(fate_at("spare"), "pending");
+    assert_eq!(fate_at("original"), "pending", "it denies a delivered event");
+}

@@ -204,3 +204,29 @@ fn showdowns_whose_callers_have_gone_share_a_follower_and_keep_its_room() {
     assert_peak_is_under(&peer, 320);
     accepted(&peer, b"move");
 }
+
+/// Each is charged 64 KiB, and keeps a batch with room for a whole round's events (journal 8703).
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the showdowns have taken")]
+fn known_issue_each_open_showdown_holds_a_whole_round_of_events() {
+    const SHOWDOWNS: u64 = 500;
+    let world = World::with("--round-ms 1000");
+    let peer = world.found("a");
+    let round_of_events = || {
+        let batch = vec![b"move".to_vec(); 128];
+        std::thread::scope(|it| (0..32).for_each(|_| _ = it.spawn(|| peer.publish_all(&batch))));
+        accepted(&peer, &fastrand::u64(..).to_le_bytes());
+        peak_kib(&peer)
+    };
+    let before = round_of_events();
+    let after = peer.status()["position"].take();
+    let _callers = Vec::from_iter((0..SHOWDOWNS).map(|name| {
+        let terms = json!({ "name": name.to_string(), "after": after, "commit_by_ms": 1 << 30, "reveal_by_ms": 1u32 << 31 });
+        let mut stream = connect(&peer);
+        stream.write_all(&request(&peer, "POST /v1/showdowns", b"", &terms.to_string())).unwrap();
+        stream
+    }));
+    let grown = round_of_events().max(round_of_events()) - before;
+    assert!(grown <= SHOWDOWNS * 128, "the showdowns have taken {grown} KiB");
+}

@@ -256,3 +256,149 @@ fn a_daemon_with_an_old_or_empty_disk_answers_only_once_it_has_caught_up() {
     host.process.signal("CONT");
     assert_eq!([restored.turns(), emptied.turns()], [3, 3]);
 }
+
+/// It looks only for that folder, and for activations that are yet to come (journal 8702).
+#[test]
+#[should_panic(expected = "it takes the world to have no game")]
+fn known_issue_a_daemon_that_restarts_without_an_activated_module_never_runs_the_game() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let host = world.friend("host", "host --round-ms 20 --voters host").live();
+    let guest = world.guest("guest", "host").live();
+    world.orders("game activate market.wasm --data host");
+    assert_eq!(guest.playing().turns(), 0);
+    fs::remove_dir_all(world.path("guest/modules")).unwrap();
+
+    let guest = world.guest("guest", "host").live();
+    host.play(json!(["count"]));
+    let has_game = guest.sees_within(100, || guest.get("/v1/state").json()["error"] != "no_game");
+    assert!(has_game, "it takes the world to have no game");
+}
+
+/// The module is stored before it is judged, and then wakes a session at each start (journal 8702).
+#[test]
+#[should_panic(expected = "no snapshot is agreed any more")]
+fn known_issue_a_refused_activation_ends_a_voters_no_game_for_good() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let start = || world.friend("server", "host --round-ms 20 --voters host --no-game").live();
+    let server = start();
+    let mut players = ["ann", "bob"].map(|it| world.guest(it, "server").live());
+    let store = |players: &[Peer; 2], position: u64| {
+        crate::owner::accepted(&players[0], position.to_string().as_bytes());
+        for player in players {
+            let place = player.events(position - 1).next().unwrap()["place"].take();
+            player.call(&format!("PUT /v1/snapshots/{}", place.as_str().unwrap()), &[], b"x").ok();
+        }
+    };
+    store(&players, 1);
+    server.has_sealed(1);
+    assert!(world.run("game activate market.wasm --data server", b"").is_err());
+    drop((server, players));
+
+    let server = start();
+    players = ["ann", "bob"].map(|it| world.guest(it, "server").live());
+    store(&players, 2);
+    let is_agreed = server.sees_within(400, || server.status()["sealed_snapshot"]["position"] == 2);
+    assert!(is_agreed, "no snapshot is agreed any more");
+}
+
+/// It makes up a gap wherever the agreed snapshot is 50,000 events ahead (journal 8702).
+#[test]
+#[should_panic(expected = "it waits for a snapshot that nobody has")]
+fn known_issue_a_game_waits_for_a_lost_snapshot_although_its_peer_has_every_event() {
+    let world = World::with_market("--friends");
+    let host = world.found("host").playing();
+    std::thread::scope(|scope| {
+        for _ in 0..25 {
+            scope.spawn(|| host.publish_all(&vec![b"0".to_vec(); 2100]));
+        }
+    });
+    eventually("a snapshot is agreed far from the beginning", || {
+        (host.status()["sealed_snapshot"]["position"].as_u64() > Some(50_000)).then_some(())
+    });
+    drop(host);
+    ["host/snapshots", "host/log/snapshots"].map(|it| fs::remove_dir_all(world.path(it)).ok());
+
+    let host = world.found("host");
+    assert_eq!(host.events(0).next().unwrap()["position"], 1);
+    let game = || host.status()["game"].take();
+    eventually("it has looked", || {
+        matches!(game()["state"].as_str(), Some("gap" | "ready")).then_some(())
+    });
+    let goes_on = host.sees_within(100, || game()["state"] != "gap");
+    assert!(goes_on, "it waits for a snapshot that nobody has");
+}
+
+/// A peer that began at a later snapshot is in the same state (journal 8702).
+#[test]
+#[should_panic(expected = "the replay does not have the module fetched")]
+fn known_issue_a_replay_fails_for_a_module_that_its_peer_lacks_and_the_host_has() {
+    let world = World::new();
+    [("first", 1), ("second", 2), ("third", 3)]
+        .iter()
+        .for_each(|it| world.build_market(it.0, it.1));
+    let host = world.friend("host", "host --game first.wasm --round-ms 20 --voters host").playing();
+    let guest = world.guest("guest", "host").playing();
+    for name in ["second", "third"] {
+        world.orders(&format!("game activate {name}.wasm --data host"));
+    }
+    host.count_up_to(4000);
+    guest.reaches(&host);
+    eventually("its game needs no earlier module", || {
+        (guest.status()["snapshots"][0]["position"].as_u64() > Some(1000)).then_some(())
+    });
+    world.succeeds("game replay --data guest --through 3");
+    drop(guest);
+    world.lose_module("guest", "second");
+
+    let _guest = world.guest("guest", "host").playing();
+    if let Err(error) = world.run("game replay --data guest --through 3", b"") {
+        assert!(error.contains("is not at hand"), "{error}");
+        panic!("the replay does not have the module fetched");
+    }
+}
+
+/// The new certificate gets the old one's proof of the account, which has another date (journal 8702).
+#[test]
+#[should_panic(expected = "the renewal has stopped its game")]
+fn known_issue_a_host_with_an_account_cannot_play_once_it_has_renewed_its_certificate() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let start = || world.friend("host", "host --game market.wasm --round-ms 20 --certified");
+    drop(start().live());
+    let key = world.succeeds("id --data host");
+    let plays_with = |days: u32| {
+        let words = format!("--world host/world.toml --player {key} --account ann --days {days}");
+        let certificate = world.succeeds(&format!("world certify {words}"));
+        fs::write(world.path("host/certificate"), certificate).unwrap();
+        let host = start();
+        eventually("its game moves or stops", || {
+            let is_taken = host.call("POST /v1/moves", &[], br#"["count"]"#).status == 200;
+            (is_taken || host.status()["game"]["state"] == "stopped").then_some(is_taken)
+        })
+    };
+    assert!(plays_with(90));
+    assert!(plays_with(29), "the renewal has stopped its game");
+}
+
+/// Only named voters deal, and a recovery leaves the names as they were (journal 8702).
+#[test]
+#[should_panic(expected = "the draw never gets its numbers")]
+fn known_issue_no_draw_happens_after_a_recovery_that_leaves_every_named_voter_out() {
+    let world = World::new();
+    let draws = "toil(ctx) { ctx.draw('count'); } spin() {";
+    world.build("market", &MARKET.replace("toil() {", draws));
+    let host =
+        world.friend("host", "host --game market.wasm --round-ms 20 --voters host").playing();
+    let guest = world.guest("guest", "host").playing();
+    guest.play(json!(["toil"]));
+    eventually("it has drawn", || (guest.turns() == 1).then_some(()));
+    drop(host);
+    crate::owner::wait_for(&guest, "state", "holding");
+    world.succeeds("world recover --world host/world.toml --data guest --yes");
+
+    let guest = guest.live().playing();
+    assert_eq!(guest.play(json!(["toil"]))["ok"], true);
+    assert!(guest.sees_within(400, || guest.turns() == 2), "the draw never gets its numbers");
+}

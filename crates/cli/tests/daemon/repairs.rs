@@ -186,3 +186,20 @@ fn assert_keeps_calling(world: &World, address: &str) {
     eventually("it dials", || is_knocked_at().then_some(()));
     assert!((0..10).all(|_| is_knocked_at()), "its knocks grow rare");
 }
+
+/// A ban or a change of the settings is named, and waits for a repair by hand (journal 8701).
+#[test]
+#[should_panic(expected = "it calls the rounds empty")]
+fn known_issue_a_recovery_gives_up_a_change_of_the_voters_without_a_word() {
+    let world = World::with("--round-ms 20");
+    let [_a, b] = return_past_a_recovery(&world, |_| {
+        let [b, c] = ["b", "c"].map(|it| world.succeeds(&format!("id --data {it}")));
+        world.orders(&format!("world set --world world --data b --voters {b} --voters {c}"));
+    });
+    let is_named = eventually("it has judged what it has to give up", || {
+        let log = fs::read_to_string(&b.log).unwrap();
+        let is_named = log.contains("the owner must repeat it");
+        (is_named || log.contains("only empty rounds")).then_some(is_named)
+    });
+    assert!(is_named, "it calls the rounds empty");
+}

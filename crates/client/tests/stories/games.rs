@@ -221,3 +221,34 @@ fn a_page_that_is_far_behind_jumps_to_the_newest_snapshot_and_then_agrees_with_t
     assert!((0..100).any(|_| page.second().contains(r#""is_ready":true"#)));
     assert!(!page.seal(57_500, page.snapshot(57_500)));
 }
+
+/// After a slow module the game reads again from its snapshot's place, which has no checksum (journal 8701).
+#[test]
+#[should_panic(expected = "the page cannot enter")]
+fn known_issue_a_page_of_a_topic_on_a_slow_line_cannot_enter_once_the_host_was_moved() {
+    let visit = |is_moved: bool| {
+        let mut page = Page::open(true);
+        if is_moved {
+            page.town.restore(page.town.houses[0].log.clone());
+            page.town.houses[0].module = Some(MODULES[1].clone());
+        }
+        (0..15).for_each(|_| _ = page.second());
+        assert!(!page.seal(3000, page.snapshot(3000)));
+        let mut town = page.town;
+        town.close_tabs();
+        town.time_per_kb = Some(std::time::Duration::from_millis(4));
+        let it = town.join_for_ore(Start::Snapshot(Position(0)));
+        town.players[it].reads = false;
+        let (client, opening) = (&town.players[it].client, r#"{"topic": "ore"}"#);
+        let mut game =
+            ClientSession::open(client, &identity(51), opening, None, [0; 32], Module::load)
+                .unwrap();
+        (0..600).any(|_| {
+            town.run(0.1);
+            let news = game.call(&mut town.players[it].client, town.now, r#""update""#);
+            news.is_ok_and(|it| it.contains(r#""is_ready":true"#))
+        })
+    };
+    assert!(visit(false));
+    assert!(visit(true), "the page cannot enter");
+}

@@ -260,3 +260,29 @@ fn a_client_takes_the_snapshot_of_either_gateway_and_is_only_delayed_by_a_false_
         }
     }
 }
+
+/// A gateway names only its oldest checkpoint, so the client asks for one in the hole again and again (journal 8702).
+#[test]
+#[should_panic(expected = "it never gets across the hole")]
+fn known_issue_a_client_gets_no_gap_at_a_hole_in_the_middle_of_its_gateways_log() {
+    let gets_across = |keeps_old_rounds: bool| {
+        let mut town = Town::of(1);
+        let [first, _, last] = [(); 3].map(|()| {
+            town.chatter(20.0, 8000);
+            town.run(8.0);
+            town.houses[0].peer.status(town.now).checkpoint.unwrap().round
+        });
+        match keeps_old_rounds {
+            true => town.houses[0].hole = first - 10..last,
+            false => town.houses[0].oldest = last,
+        }
+        town.chatter(1.0, 10);
+        let player = town.join_from_the_beginning();
+        town.players[player].client.allow_gaps();
+        town.run(120.0);
+        let player = &town.players[player];
+        player.gaps().len() == 1 && player.events().last() == town.houses[0].events.last()
+    };
+    assert!(gets_across(false));
+    assert!(gets_across(true), "it never gets across the hole");
+}

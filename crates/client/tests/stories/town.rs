@@ -38,6 +38,8 @@ pub struct House {
     pub budget: u64,
     /// Its gateway serves nothing from before this round.
     pub oldest: Round,
+    /// Nor anything of these rounds, which it has skipped.
+    pub hole: std::ops::Range<Round>,
     pub lie: Option<Lie>,
     pub is_down: bool,
     /// It runs, and serves clients, but no datagram passes.
@@ -130,10 +132,12 @@ impl House {
     fn find(&self, want: Want) -> Found {
         let mut blocks = blocks(&self.log);
         let found = match want {
+            Want::Blocks(round) | Want::Checkpoint(round) if self.hole.contains(&round) => None,
             Want::Blocks(from) => (from > self.oldest).then(|| {
                 let wanted =
                     blocks.by_ref().filter(|it| it.round() >= from).take(BLOCKS_READ as usize);
-                Found::Blocks(wanted.cloned().collect())
+                let held = wanted.take_while(|it| !self.hole.contains(&it.round()));
+                Found::Blocks(held.cloned().collect())
             }),
             Want::Checkpoint(round) => self.log.iter().find_map(|it| match it {
                 Record::Checkpoint(it) if it.round() == round && round >= self.oldest => {
@@ -305,6 +309,7 @@ impl Town {
             module: None,
             budget: 1 << 20,
             oldest: Round(0),
+            hole: Round(0)..Round(0),
             lie: None,
             is_down: false,
             is_cut_off: false,

@@ -115,3 +115,50 @@ fn known_issue_a_leaver_that_is_cut_off_halfway_does_not_know_that_the_rest_went
     assert!(village.accepts(0, "on we go"));
     assert!(!village.with(3, |peer, _| peer.is_needed()), "it takes itself to be needed");
 }
+
+/// A leaver's wait for the silent to be evicted runs out while the world holds (journal 8700).
+#[test]
+#[should_panic(expected = "the leavers have handed the vote to the dead")]
+fn known_issue_players_who_quit_during_a_short_outage_halt_a_large_world() {
+    let goes_on = |quit_in_the_outage: bool| {
+        let (mut village, crash, quit) = (Village::on_strong_lines(80, 1, |_| {}), 26..50, 50..80);
+        let all_quit =
+            |it: &mut Village| quit.clone().for_each(|i| it.with(i, |peer, now| peer.leave(now)));
+        village.settle();
+        village.houses[0].expired = Some(Vec::new());
+        village.isolate(&Vec::from_iter((0..80).step_by(2)));
+        crash.for_each(|index| village.cut_power(index));
+        village.run(1.0);
+        if quit_in_the_outage {
+            all_quit(&mut village);
+        }
+        village.run(8.0);
+        village.cut.clear();
+        village.run(3.0);
+        if !quit_in_the_outage {
+            all_quit(&mut village);
+        }
+        village.run(60.0);
+        assert!(quit.clone().all(|index| village.houses[index].left));
+        village.accepts(0, "after")
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "the leavers have handed the vote to the dead");
+}
+
+/// A follower is started without its vote key, so it cannot vote for its own leave (journal 8700).
+#[test]
+#[should_panic(expected = "the world holds with both running")]
+fn known_issue_a_voter_of_two_that_restarts_as_a_follower_halts_the_world() {
+    let goes_on = |follows: bool| {
+        let mut village = Village::of(2);
+        village.houses[0].expired = Some(Vec::new());
+        village.kill(1);
+        village.followers.extend(follows.then_some(1));
+        village.start(1, 0);
+        village.run(120.0);
+        village.accepts(0, "after")
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "the world holds with both running");
+}

@@ -342,3 +342,33 @@ fn under_kills_and_namings_there_is_one_world_and_in_the_end_just_the_named_vote
 fn long_search_of_namings_under_kills() {
     (4..200).for_each(rename_under_kills);
 }
+
+/// While it replays, its old ledger calls it the only voter, so its successor's proofs pass for forgeries (journal 8700).
+#[test]
+#[should_panic(expected = "the world holds with both voters running")]
+fn known_issue_a_former_host_that_has_lost_its_log_ignores_its_successor() {
+    let goes_on = |loses_its_log: bool| {
+        let mut village = hosted(&[0], 3);
+        let play = |village: &mut Village, seconds: u32| {
+            for index in (0..30 * seconds as usize).map(|it| it % 3) {
+                _ = village.publish(index, "a trade");
+                village.run(1.0 / 30.0);
+            }
+        };
+        name(&mut village, 0, &[1]).unwrap();
+        play(&mut village, 30);
+        assert_eq!(seats(&mut village, 1), [1]);
+        village.kill(0);
+        if loses_its_log {
+            village.swap_disk(0, Vec::new());
+        }
+        village.start(0, 1);
+        play(&mut village, 30);
+        name(&mut village, 1, &[0, 1]).unwrap();
+        play(&mut village, 90);
+        assert_eq!(seats(&mut village, 1), [0, 1]);
+        village.accepts(2, "after")
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "the world holds with both voters running");
+}

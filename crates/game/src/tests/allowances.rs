@@ -229,3 +229,53 @@ fn a_bid_whose_deposit_is_put_off_is_sent_again_and_counts_once() {
     assert!(town.peers[ann].news.iter().any(is_put_off));
     assert_eq!(town.read(ann, &[]), serde_json::json!({"paid": 1, "bids": [50]}));
 }
+
+/// A world whose tick keeps the common allowance in use until a truce. Its burst has been spent.
+fn besieged() -> (Town, usize) {
+    let mut town = Town::new(&class(
+        r#"static moves = { survey: [], siege: [], truce: [], plan: ["boolean"] };
+        isBusy = false; lateMs = null; isTaken = false;
+        work(cells) { for (let cell = 0; cell < cells; cell++) Math.sqrt(cell); }
+        start(ctx) { ctx.after(100, "start"); if (this.isBusy) this.work(42_500); }
+        survey() { this.work(650_000); this.isBusy = true; }
+        truce() { this.isBusy = false; }
+        siege() { this.work(780_000); this.isTaken = true; }
+        plan(ctx, harvests) { if (harvests) ctx.after(1000, "harvest"); ctx.after(2000, "bell", ctx.now + 2000); }
+        harvest() { this.work(150_000); }
+        bell(ctx, due) { this.lateMs = ctx.now - due; }"#,
+    ));
+    let ann = town.join(1);
+    (0..2).for_each(|_| town.push(cheater(0), Bytes::from(r#"["survey"]"#).into()));
+    town.converge();
+    assert_eq!(town.read(ann, &["isBusy"]), true);
+    (town, ann)
+}
+
+/// A sponsor's later timers follow its first into the backlog (journal 8703).
+#[test]
+#[should_panic(expected = "the empty timer waits behind the heavy one")]
+fn known_issue_a_heavy_timer_holds_up_its_players_light_ones_while_the_world_is_busy() {
+    let is_on_time = |harvests: bool| {
+        let (mut town, ann) = besieged();
+        town.play(ann, &format!(r#"["plan",{harvests}]"#));
+        (0..50).for_each(|_| town.round());
+        town.read(ann, &["lateMs"]).as_u64().is_some_and(|it| it < 1000)
+    };
+    assert!(is_on_time(false));
+    assert!(is_on_time(true), "the empty timer waits behind the heavy one");
+}
+
+/// Its pauses double up to 64 s, and go on although the world has steps again (journal 8703).
+#[test]
+#[should_panic(expected = "the move still pauses")]
+fn known_issue_a_delayed_move_waits_for_over_8_s_after_the_world_has_become_idle() {
+    let (mut town, ann) = besieged();
+    town.play(ann, r#"["siege"]"#);
+    (0..190).for_each(|_| town.round());
+    assert_eq!(town.read(ann, &["isTaken"]), false, "it was never short of steps");
+    town.push(cheater(0), Bytes::from(r#"["truce"]"#).into());
+    let idle_from = town.time;
+    town.run_until(|it| it.read(ann, &["isTaken"]) == true);
+    let waited = town.time - idle_from;
+    assert!(waited < Duration::from_secs(10), "the move still pauses for {waited:?}");
+}

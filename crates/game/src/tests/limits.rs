@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::sim::Town;
 use super::*;
 use crate::{Outcome, Step, run_script};
 
@@ -52,4 +53,48 @@ fn among_many_topics_a_showdowns_result_does_not_use_up_the_steps_in_which_entri
     let played = run_script(load, &module, None, &Vec::from_iter(steps)).unwrap();
     assert_eq!(played.outcomes, [Outcome::Taken]);
     assert_eq!(read(played.view.state(), &["result", "orders"]), 10, "{:?}", played.news);
+}
+
+/// Only a later move of the same session lets the world forget a refusal (journal 8703).
+#[test]
+#[should_panic(expected = "one key takes")]
+fn known_issue_a_sessions_refused_moves_stay_in_every_snapshot_after_it_has_heard_of_them() {
+    let bytes_after = |json: &str| {
+        let mut town = Town::new(&class(
+            r#"static moves = { pay: [], beg: [] }; pay() {} beg() { throw new Illegal("no"); }"#,
+        ));
+        let ann = town.join(1);
+        let bytes =
+            |it: &Town| it.peers[ann].screen.view.replica.as_ref().unwrap().record.0.bytes();
+        town.converge();
+        let before = bytes(&town);
+        for session in 1..=3 {
+            (0..1000).for_each(|_| _ = town.play(ann, json));
+            town.run_until(|it| it.peers[ann].outcomes.len() == 1000 * session);
+            town.restart(ann, &crate::Opening::default(), session as u64);
+        }
+        town.play(ann, r#"["pay"]"#);
+        town.converge();
+        bytes(&town) - before
+    };
+    assert!(bytes_after(r#"["pay"]"#) <= 2000);
+    let bytes = bytes_after(r#"["beg"]"#);
+    assert!(bytes <= 2000, "one key takes {bytes} bytes");
+}
+
+/// A snapshot can be due only at an event (journal 8703).
+#[test]
+#[should_panic(expected = "a newcomer has to replay every tick")]
+fn known_issue_a_game_with_a_heavy_tick_takes_no_snapshot_while_nobody_moves() {
+    let mut town = Town::new(&class(
+        r#"static moves = { wave: [] };
+        start(ctx) { for (let i = 0; i < 33_000; i++) Math.sqrt(i); ctx.after(2000, "start"); }
+        wave() {}"#,
+    ));
+    let ann = town.join(1);
+    town.run_until(|it| it.time.as_secs() >= 300);
+    let while_quiet = town.peers[ann].own.snapshots.len();
+    town.play(ann, r#"["wave"]"#);
+    town.run_until(|it| !it.peers[ann].own.snapshots.is_empty());
+    assert!(while_quiet > 0, "a newcomer has to replay every tick");
 }

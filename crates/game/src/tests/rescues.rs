@@ -172,3 +172,30 @@ fn a_game_that_lacks_the_stored_snapshot_goes_on_from_that_of_the_activations_fi
     town.converge();
     assert_eq!(town.read(ann, &["built"]), 1);
 }
+
+/// There its tries cannot be told apart, so it keeps its ordinary allowance (journal 8503).
+#[test]
+#[should_panic(expected = "plain moves that were taken are now refused")]
+fn known_issue_a_rescue_from_rules_of_abi_1_to_heavier_ones_refuses_plain_moves() {
+    let (mut town, ann) = begun(&of_abi_1(&LIGHT));
+    (0..8).for_each(|_| _ = publish(&mut town, 2, BUILD));
+    town.converge();
+    assert_eq!(town.read(ann, &["built"]), 8);
+    rescue(&mut town, 1, &HEAVY);
+    assert_eq!(town.read(ann, &["built"]), 8, "plain moves that were taken are now refused");
+}
+
+/// Rules of ABI 1 read no try's name (journal 8504).
+#[test]
+#[should_panic(expected = "one move has had several turns")]
+fn known_issue_a_rescue_to_lighter_rules_of_abi_1_gives_each_try_of_a_plain_move_a_turn() {
+    let (mut town, ann) = begun(&of_abi_1(&HEAVY));
+    (3..6).for_each(|it| _ = publish(&mut town, it, r#"["spin"]"#));
+    let again = try_again(BUILD.as_bytes(), publish(&mut town, 2, BUILD));
+    town.run_until(|it| it.time.as_secs() > 15);
+    publish(&mut town, 2, again);
+    town.converge();
+    assert_eq!(town.read(ann, &["built"]), 1);
+    rescue(&mut town, 1, &of_abi_1(&LIGHT));
+    assert_eq!(town.read(ann, &["built"]), 1, "one move has had several turns");
+}

@@ -256,3 +256,23 @@ fn a_module_that_has_been_spread_is_on_the_other_voters_disk() {
     answer(ann.spread_module(&game.owner.identity(), hash)).unwrap();
     assert!(stored_module(&game.dir.path().join("bob"), hash).unwrap() == Some(bytes));
 }
+
+/// Each call works out how it would fail when it begins, while its peer still runs (journal 8701).
+#[test]
+#[should_panic(expected = "a banned player is told that it has shut its peer down")]
+fn known_issue_a_call_that_is_open_as_its_peer_is_barred_ends_as_shut_down() {
+    // Nobody has that module, so the call sleeps between its offers, and the stop nearly always finds it there.
+    for _ in 0..5 {
+        let game = Game::new(20);
+        let (ann, bob) = game.two();
+        let call = bob.spread_module(&game.owner.identity(), [1; 32]);
+        until(|| ann.ban(&game.owner, bob.id()).wait().is_ok());
+        assert_eq!(answer(bob.stopped()).code(), ErrorCode::Barred);
+        let code = answer(call).unwrap_err().code();
+        assert_eq!(
+            code,
+            ErrorCode::Barred,
+            "a banned player is told that it has shut its peer down"
+        );
+    }
+}
