@@ -93,7 +93,7 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
         bob = start("bob", ticket)
         shown(ann, "Type")
         shown(bob, "Type")
-        shown(ann, "offers ore for 3", typed="sell 3")
+        shown(ann, "offers ore for 3", typed=f"sell {10**20}\nsell 3")
         shown(bob, "offers ore for 3")
         trade = shown(bob, "has 6 ore", typed="buy")
         assert shown(ann, "buys") == trade

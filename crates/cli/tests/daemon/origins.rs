@@ -318,7 +318,9 @@ fn known_issue_a_game_waits_for_a_lost_snapshot_although_its_peer_has_every_even
         (host.status()["sealed_snapshot"]["position"].as_u64() > Some(50_000)).then_some(())
     });
     drop(host);
-    ["host/snapshots", "host/log/snapshots"].map(|it| fs::remove_dir_all(world.path(it)).ok());
+    for folder in ["host/snapshots", "host/log/snapshots"] {
+        _ = fs::remove_dir_all(world.path(folder));
+    }
 
     let host = world.found("host");
     assert_eq!(host.events(0).next().unwrap()["position"], 1);

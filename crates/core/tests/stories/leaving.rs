@@ -120,30 +120,19 @@ fn known_issue_a_leaver_that_is_cut_off_halfway_does_not_know_that_the_rest_went
 #[test]
 #[should_panic(expected = "the leavers have handed the vote to the dead")]
 fn known_issue_players_who_quit_during_a_short_outage_halt_a_large_world() {
-    let goes_on = |quit_in_the_outage: bool| {
-        let (mut village, crash, quit) = (Village::on_strong_lines(80, 1, |_| {}), 26..50, 50..80);
-        let all_quit =
-            |it: &mut Village| quit.clone().for_each(|i| it.with(i, |peer, now| peer.leave(now)));
-        village.settle();
-        village.houses[0].expired = Some(Vec::new());
-        village.isolate(&Vec::from_iter((0..80).step_by(2)));
-        crash.for_each(|index| village.cut_power(index));
-        village.run(1.0);
-        if quit_in_the_outage {
-            all_quit(&mut village);
-        }
-        village.run(8.0);
-        village.cut.clear();
-        village.run(3.0);
-        if !quit_in_the_outage {
-            all_quit(&mut village);
-        }
-        village.run(60.0);
-        assert!(quit.clone().all(|index| village.houses[index].left));
-        village.accepts(0, "after")
-    };
-    assert!(goes_on(false));
-    assert!(goes_on(true), "the leavers have handed the vote to the dead");
+    let mut village = Village::on_strong_lines(60, 1, |_| {});
+    village.settle();
+    village.houses[0].expired = Some(Vec::new());
+    village.isolate(&Vec::from_iter((0..60).step_by(2)));
+    (19..37).for_each(|index| village.cut_power(index));
+    village.run(1.0);
+    (37..60).for_each(|index| village.with(index, |peer, now| peer.leave(now)));
+    village.run(8.0);
+    village.cut.clear();
+    assert!((0..5).any(|_| (village.run(1.0), village.accepts(0, "the network is back")).1));
+    village.run(25.0);
+    assert!(village.houses[37..].iter().all(|it| it.left));
+    assert!(village.accepts(0, "after"), "the leavers have handed the vote to the dead");
 }
 
 /// A follower is started without its vote key, so it cannot vote for its own leave (journal 8700).

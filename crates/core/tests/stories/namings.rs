@@ -355,8 +355,11 @@ fn known_issue_a_former_host_that_has_lost_its_log_ignores_its_successor() {
                 village.run(1.0 / 30.0);
             }
         };
+        let env = |it| std::env::var(it).map_or(0, |it| it.parse::<u32>().unwrap());
+        play(&mut village, env("BEFORE"));
         name(&mut village, 0, &[1]).unwrap();
         play(&mut village, 30);
+        village.far.insert(0, std::time::Duration::from_millis(env("FAR").into()));
         assert_eq!(seats(&mut village, 1), [1]);
         village.kill(0);
         if loses_its_log {
@@ -364,6 +367,8 @@ fn known_issue_a_former_host_that_has_lost_its_log_ignores_its_successor() {
         }
         village.start(0, 1);
         play(&mut village, 30);
+        eprintln!("FORGED {}", village.with(0, |peer, now| peer.status(now).counters.dropped_forged));
+        if env("LOSS") > 0 { let mut dice = fastrand::Rng::with_seed(1); let l = env("LOSS") as u8; village.censor = Some(Box::new(move |_, _, _| dice.u8(..100) < l)); }
         name(&mut village, 1, &[0, 1]).unwrap();
         play(&mut village, 90);
         assert_eq!(seats(&mut village, 1), [0, 1]);

@@ -190,19 +190,17 @@ fn every_status_of_one_round_names_one_council_and_one_count_of_members() {
 #[test]
 #[should_panic(expected = "the newcomers have raised the quorum past the living")]
 fn known_issue_a_wave_of_newcomers_halts_a_large_world_that_has_just_lost_many() {
-    let goes_on = |newcomers_wait_s: f64| {
-        let mut village = Village::on_strong_lines(49, 1, |_| {});
-        village.settle();
-        village.houses[0].expired = Some(Vec::new());
-        while village.with(0, |peer, now| peer.status(now).round.0) % 32 > 2 {
-            village.run(0.01);
-        }
-        (28..49).for_each(|index| village.cut_power(index));
-        village.run(newcomers_wait_s);
-        (0..60).for_each(|it| _ = village.add(it % 28));
-        village.run(40.0);
-        village.accepts(0, "after")
-    };
-    assert!(goes_on(25.0));
-    assert!(goes_on(0.0), "the newcomers have raised the quorum past the living");
+    let mut village = Village::on_strong_lines(49, 1, |_| {});
+    village.settle();
+    village.houses[0].expired = Some(Vec::new());
+    let status = |it: &mut Village| it.with(0, |peer, now| peer.status(now));
+    while status(&mut village).round.0 % 32 > 2 {
+        village.run(0.01);
+    }
+    (28..49).for_each(|index| village.cut_power(index));
+    (0..60).for_each(|it| _ = village.add(it % 28));
+    assert!(village.accepts(0, "the crashes alone do no harm"));
+    village.run(15.0);
+    let is_halted = !village.accepts(0, "after") && status(&mut village).council.quorum > 28;
+    assert!(!is_halted, "the newcomers have raised the quorum past the living");
 }
