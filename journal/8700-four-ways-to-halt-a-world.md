@@ -16,7 +16,7 @@ A sponsor could hold applications back while many of its neighbours are silent. 
 ## A former host with no log
 
 While it replays, its old ledger calls it the only named voter. So it takes its successor's proofs for forgeries (`restart/outrun.rs`), and ignores their senders for 300 s. If both are then named, the world halts for that long.
-A blank or copied log cannot know that it is still the only voter, and a naming could lift such bans. **Test:** `known_issue_a_former_host_that_has_lost_its_log…`.
+A blank or copied log cannot know that it is still the only voter, and a naming could lift such bans. **Test:** `known_issue_a_former_host_that_has_lost_its_log…`. It counts the false forgeries, since the halt also takes some loss.
 
 ## A change to `--follow-only`
 

@@ -11,5 +11,7 @@
 | A banned player's session ended with `shut_down` in 5 of 108 starts | A `Pending` gets its fallback when the call begins, and the runtime then drops its task | Work the fallback out when the reply is dropped | `a_call_that_is_open_as_its_peer_is_barred…` |
 | `status` says that a peer is inside a game after a daemon's first start has failed | `is_embedded` looks only for a `world-id` with no token | Test the folder's lock | `status_takes_a_daemon_that_failed_to_start…` |
 | The first server of a studio's preset is told to delete its folder | A missing owner's key counts as the sign of a copied world file | Do not warn a named voter | `a_studios_first_server_is_told…` |
+| A program that takes no news has an API that says `ready`, while the state stands still | The engine waits for room, and the API cannot tell | Report that wait | `the_status_is_ready_while_the_game_waits…` |
+| `doctor` passes a host with no `identity`, or with a damaged `world.toml` or `cursors.json` | `check_start` skips a host's world file, and nothing reads the cursors | Skip only the gate | `the_doctor_passes_a_host…` |
 
 The banned player's test makes a call that sleeps, since a session has one open only for a moment.

@@ -120,6 +120,29 @@ fn its_state_does_not_go_back_when_the_program_opens_another_session() {
     assert_eq!(api.state("path=turns").ok()["value"], 400);
 }
 
+/// The engine waits for room for its news, and the API cannot tell (journal 8701).
+#[test]
+#[should_panic(expected = "it calls a game ready that stands still")]
+fn known_issue_the_status_is_ready_while_the_game_waits_for_its_program_to_take_news() {
+    let world = World::with_market("--friends");
+    let node = start(&world, "server", None);
+    let serving = serve(&node, Access::default()).unwrap();
+    let api = client(&node, &serving).live();
+    let mut game = JsonSession::open(node.clone(), Opening::default()).unwrap();
+    eventually("its game is ready", || {
+        game.update().unwrap();
+        (api.status()["game"]["state"] == "ready").then_some(())
+    });
+    std::thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| api.publish_all(&vec![br#"["count"]"#.to_vec(); 1000]));
+        }
+    });
+    let is_true = |game: &Value| game["state"] != "ready" || game["position"] == 12_000;
+    let tells = api.sees_within(100, || is_true(&api.status()["game"]));
+    assert!(tells, "it calls a game ready that stands still");
+}
+
 /// The API comes and goes, and so do the program's session and its peer. The daemon beside it is the witness.
 #[test]
 fn whatever_restarts_it_shows_the_worlds_state_and_skips_no_news_unsaid() {

@@ -214,6 +214,21 @@ fn the_doctor_finds_no_fault_with_a_peer_inside_a_game() {
     assert!(world.succeeds("--version").contains("link protocol murmuration/"));
 }
 
+/// It skips a host's world file to spare its certificate, and with that the check of the key (journal 8701).
+#[test]
+#[should_panic(expected = "the doctor finds no problem")]
+fn known_issue_the_doctor_passes_a_host_that_has_lost_its_key() {
+    let world = World::new();
+    let host = "host --data host --api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --search-lan false";
+    let mut peer = world.start_with("host", world.command(host)).live();
+    peer.process.signal("TERM");
+    assert!(peer.process.wait().success());
+    fs::remove_file(world.path("host/identity")).unwrap();
+    let finds_it = world.run("doctor --data host", b"").is_err();
+    assert!(world.run(host, b"").is_err());
+    assert!(finds_it, "the doctor finds no problem");
+}
+
 /// The steps of the guide to operations. Only root can take them.
 #[test]
 #[cfg(target_os = "linux")]

@@ -343,37 +343,30 @@ fn long_search_of_namings_under_kills() {
     (4..200).for_each(rename_under_kills);
 }
 
-/// While it replays, its old ledger calls it the only voter, so its successor's proofs pass for forgeries (journal 8700).
+/// While it replays, its old ledger calls it the only voter. It then ignores the senders for five minutes (journal 8700).
 #[test]
-#[should_panic(expected = "the world holds with both voters running")]
+#[should_panic(expected = "it takes true proofs for forgeries")]
 fn known_issue_a_former_host_that_has_lost_its_log_ignores_its_successor() {
-    let goes_on = |loses_its_log: bool| {
+    let forgeries = |loses_its_log: bool| {
         let mut village = hosted(&[0], 3);
-        let play = |village: &mut Village, seconds: u32| {
-            for index in (0..30 * seconds as usize).map(|it| it % 3) {
+        let play = |village: &mut Village| {
+            for index in (0..900).map(|it| it % 3) {
                 _ = village.publish(index, "a trade");
                 village.run(1.0 / 30.0);
             }
         };
-        let env = |it| std::env::var(it).map_or(0, |it| it.parse::<u32>().unwrap());
-        play(&mut village, env("BEFORE"));
         name(&mut village, 0, &[1]).unwrap();
-        play(&mut village, 30);
-        village.far.insert(0, std::time::Duration::from_millis(env("FAR").into()));
+        play(&mut village);
         assert_eq!(seats(&mut village, 1), [1]);
+        village.far.insert(0, std::time::Duration::from_millis(100));
         village.kill(0);
         if loses_its_log {
             village.swap_disk(0, Vec::new());
         }
         village.start(0, 1);
-        play(&mut village, 30);
-        eprintln!("FORGED {}", village.with(0, |peer, now| peer.status(now).counters.dropped_forged));
-        if env("LOSS") > 0 { let mut dice = fastrand::Rng::with_seed(1); let l = env("LOSS") as u8; village.censor = Some(Box::new(move |_, _, _| dice.u8(..100) < l)); }
-        name(&mut village, 1, &[0, 1]).unwrap();
-        play(&mut village, 90);
-        assert_eq!(seats(&mut village, 1), [0, 1]);
-        village.accepts(2, "after")
+        play(&mut village);
+        village.with(0, |peer, now| peer.status(now).counters.dropped_forged)
     };
-    assert!(goes_on(false));
-    assert!(goes_on(true), "the world holds with both voters running");
+    assert_eq!(forgeries(false), 0);
+    assert_eq!(forgeries(true), 0, "it takes true proofs for forgeries");
 }
