@@ -4,7 +4,7 @@
 
 | How it shows | Cause | A likely cure | Test |
 |---|---|---|---|
-| A page's late retry makes a second event after its host has gone back to a backup | The page keeps the round of the key's first use, and the restored world gives the event an earlier one. Once that is forgotten, the key seems undelivered | Keep the least round of all its uses, in `retries.ts` and for `recall_key` | `a_late_retry_repeats_its_event_after_the_host…` |
+| A Rust client's late retry makes a second event after its host has gone back to a backup | Its program keeps the round of the key's first use, and the restored world gives the event an earlier one. Once that is forgotten, the key seems undelivered | Keep the least round of all its uses, [as a page does](8223-a-pages-retry-after-a-restored-host.md), or the round's history | `a_late_retry_repeats_its_event_after_the_host…` |
 | A peer says `never` of a delivered key, and refuses its retry, if it starts from the folder in which the key was made and a copy has run | A stamp in place with no log counts as proof that the key never ran (`stamp.rs`) | Set `never_ran` only if this process drew the key | `the_folder_in_which_a_key_was_made…` |
 | A topic's page on a slow line ends with `checksum_needed` at every visit, once the host was moved | After a slow module the game reads again from its snapshot's place, which has [no checksum](2662-a-clients-own-place-was-refused.md) | Let a client resume after a place that it has handed out itself | `a_page_of_a_topic_on_a_slow_line…` |
 | A recovery discards a change of the voters, and the daemons log "only empty rounds" | `warn_of_commands` lacks `Change::Name` | Add it | `a_recovery_gives_up_a_change_of_the_voters…` |

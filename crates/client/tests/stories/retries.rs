@@ -320,7 +320,7 @@ fn known_issue_a_call_with_a_key_is_refused_in_a_read_only_world_of_slow_rounds(
     assert!(answers[&keyed].is_some(), "it ends as unknown");
 }
 
-/// The restored world gives the event a round before the one that the page has stored with the key (journal 8701).
+/// The restored world gives the event a round before the one that the program has stored with the key (journal 8701).
 #[test]
 #[should_panic(expected = "a late retry has made a second event")]
 fn known_issue_a_late_retry_repeats_its_event_after_the_host_has_gone_back_to_a_backup() {
