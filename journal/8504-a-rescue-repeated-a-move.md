@@ -8,7 +8,7 @@
 
 **Fix.** A later try names the position of the first. A rescue notes each plain move that it gives a turn, and passes over other tries of it by the same key, for an hour after its event.
 
-A new kind of envelope could have carried the name, but rules of ABI 1 must take that for a malformed move, and readers of the stream expect JSON. So the name is 65 bytes of white space after the JSON, which every release reads as the same move.
+A new kind of envelope could have carried the name, but rules of ABI 1 must take that for a malformed move, and readers of the stream expect JSON. So the name is 64 bytes of white space after the JSON, which every release reads as the same move.
 
 **What stays.** Tries that a daemon of 82cbe12b made have no name, and a rescue to a module of ABI 1 reads none.
 

@@ -12,6 +12,7 @@ use murmuration_module::{Manifest, ModuleId, State, Store};
 use crate::envelope::pack;
 use crate::library::Halt;
 use crate::record::Record;
+use crate::replaying::Era;
 use crate::replica::{Head, Note, Replica, Stage};
 use crate::share::MAX_TOPICS;
 use crate::snapshot::{Clock, sections_of};
@@ -210,7 +211,10 @@ impl Game {
                 let (module, abi) = (it.module(), it.record.abi());
                 it.activate(stage, terms)?;
                 if terms.base.is_some() && it.module() != module {
-                    it.begin_replay(terms.serial, abi >= 2);
+                    it.begin_replay(
+                        terms.serial,
+                        if abi >= 2 { Era::Marked } else { Era::Unmarked },
+                    );
                 }
                 Ok::<_, Halt>(())
             })?;

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use murmuration_chain::types::{Event, MAX_PAYLOAD_BYTES, Position, World};
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{MAX_MOVE_BYTES, Turn};
 use crate::record::{Kind, Record, key};
 use crate::replica::Replica;
 use crate::terms::Terms;
+use crate::turns::{Fate, Turns, lap_past};
 
 /// About ten minutes of one core. A cheater's endless moves are played again too, so there must be an end.
 const SPARE_STEPS: u64 = 3_000_000_000_000;
@@ -18,21 +20,30 @@ const SPARE_STEPS: u64 = 3_000_000_000_000;
 const TRIES_LAST_MS: u64 = 3_600_000;
 /// A later try ends in this, and a space or a tab for each bit of the first one's position. That is still the same JSON.
 const MARK: u8 = b'\r';
-const MARK_BYTES: usize = 65;
+const MARK_BYTES: usize = MAX_PAYLOAD_BYTES - MAX_MOVE_BYTES;
+
+/// The rules under which the moves were first played.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Era {
+    /// They had no allowances, so no move was sent again for lack of steps.
+    Native,
+    /// They may have had ABI 1, and daemons that knew no later one marked no try.
+    Unmarked,
+    Marked,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Replaying {
     serial: u64,
     spare_steps: u64,
-    /// Whether a plain move can be told from another try of it. Daemons that knew only ABI 1 marked none.
-    has_marks: bool,
+    era: Era,
     /// The time of the rescue's event, once that has come.
     ended_ms: Option<u64>,
 }
 
 /// Another try of a plain move that was put off at the position `first`.
 pub fn try_again(json: &[u8], first: Position) -> Bytes {
-    let bits = (0..64).map(|it| if first.0 >> it & 1 == 0 { b' ' } else { b'\t' });
+    let bits = (0..MARK_BYTES - 1).map(|it| if first.0 >> it & 1 == 0 { b' ' } else { b'\t' });
     let mark = has_room(json).then(|| [MARK].into_iter().chain(bits));
     json.iter().copied().chain(mark.into_iter().flatten()).collect()
 }
@@ -65,15 +76,10 @@ impl Record {
 
 impl Replica {
     /// A rescue has just given it other rules.
-    pub fn begin_replay(&mut self, serial: u64, has_marks: bool) {
+    pub fn begin_replay(&mut self, serial: u64, era: Era) {
         if self.record.abi() >= 2 {
             let spare_steps = SPARE_STEPS / self.head.pools.share.of_bursts();
-            self.record.put_replaying(&Replaying {
-                serial,
-                spare_steps,
-                has_marks,
-                ended_ms: None,
-            });
+            self.record.put_replaying(&Replaying { serial, spare_steps, era, ended_ms: None });
         }
     }
 
@@ -98,10 +104,33 @@ impl Replica {
         }
     }
 
+    /// The turn that a session's move has now, if any.
+    ///
+    /// A move that was put off may have been overtaken by another device's, and sent again in a later lap. A rescue
+    /// changes which of those come first. So it goes by each move's identity, and gives that the next number there is.
+    pub fn turn_for(&self, turns: &Turns, turn: Turn) -> Option<Turn> {
+        let is_recent = |it: &Replaying| it.era != Era::Native && !it.is_past(self.head.time_ms);
+        let usual = turn.is_next_after(turns.last()).then_some(turn);
+        let Some(replay) = self.record.replaying().filter(is_recent) else { return usual };
+        let has_had_turn = |number| !matches!(turns.fate(number), Fate::Open | Fate::Overtaken);
+        if has_had_turn(turn.number) {
+            return None;
+        } else if replay.ended_ms.is_some() {
+            return usual;
+        }
+        let number = lap_past(turn.number, turns.last())?;
+        let unsettled = number - (turn.number - turn.unsettled);
+        (turn.follows == 0 || has_had_turn(turn.follows)).then_some(Turn {
+            number,
+            follows: 0,
+            unsettled,
+        })
+    }
+
     /// Whether a plain move is another try of one that a rescue has given its turn.
     pub fn has_had_turn(&mut self, event: &Event) -> bool {
-        let Some(Replaying { ended_ms, .. }) = self.record.replaying() else { return false };
-        if ended_ms.is_some_and(|it| self.head.time_ms > it.saturating_add(TRIES_LAST_MS)) {
+        let Some(replay) = self.record.replaying() else { return false };
+        if replay.is_past(self.head.time_ms) {
             self.record.0.delete(&key(Kind::Replaying, &[]));
             self.record.0.delete_prefix(&key(Kind::HadTurn, &[]));
         }
@@ -114,9 +143,14 @@ impl Replica {
 }
 
 impl Replaying {
+    /// Whether no more tries of its moves can come.
+    fn is_past(&self, time_ms: u64) -> bool {
+        self.ended_ms.is_some_and(|it| time_ms > it.saturating_add(TRIES_LAST_MS))
+    }
+
     /// Whether a move has all the steps that a rule may take. Each try of a `plain` one that has no marks would count.
     pub fn spares(&self, plain: Option<&Bytes>) -> bool {
         let is_marked = |it: &Bytes| marked_position(it).is_some() || has_room(it);
-        self.spare_steps > 0 && plain.is_none_or(|it| self.has_marks && is_marked(it))
+        self.spare_steps > 0 && plain.is_none_or(|it| self.era != Era::Unmarked && is_marked(it))
     }
 }

@@ -242,9 +242,10 @@ impl Replica {
             self.record.put_player(id, &player);
         }
         let Some((turn, body)) = content else { return self.take_deposits(stage, event, player) };
-        if turn.is_some_and(|it| !it.is_next_after(player.turns.last())) {
-            return Ok(());
-        }
+        let turn = match turn.map(|it| self.turn_for(&player.turns, it)) {
+            Some(None) => return Ok(()),
+            turn => turn.flatten(),
+        };
         let outcome = match body {
             Body::Move(_) if turn.is_none() && self.has_had_turn(event) => return Ok(()),
             Body::Move(json) => {

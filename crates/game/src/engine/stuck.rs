@@ -20,6 +20,7 @@ use crate::engine::trouble::{Trouble, stage};
 use crate::envelope::{Body, unwrap};
 use crate::game::Game;
 use crate::library::Halt;
+use crate::replaying::Era;
 use crate::replica::Stage;
 use crate::terms::{Base, Terms};
 use crate::{GameError, Wait};
@@ -73,8 +74,8 @@ impl Rescue {
         game.note_rescue(self.terms.serial, self.position);
         for replica in game.replicas.iter_mut().filter(|it| world.module() != Some(it.head.module))
         {
-            // Nothing was put off before a world had a module, and the founding's may have been of any ABI.
-            Arc::make_mut(replica).begin_replay(self.terms.serial, world.module().is_none());
+            let era = if world.module().is_some() { Era::Unmarked } else { Era::Native };
+            Arc::make_mut(replica).begin_replay(self.terms.serial, era);
         }
     }
 

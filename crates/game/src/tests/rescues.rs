@@ -116,6 +116,42 @@ fn a_try_that_comes_after_the_rescue_has_no_second_turn_and_stands_for_no_other_
 }
 
 #[test]
+fn the_longest_move_has_room_for_the_mark() {
+    let json = vec![b'7'; crate::envelope::MAX_MOVE_BYTES];
+    assert_eq!(try_again(&json, Position(u64::MAX >> 1)).len(), MAX_PAYLOAD_BYTES);
+}
+
+/// The other device's numbers are lower or higher than that of the move which is put off.
+#[test]
+fn a_move_that_was_put_off_and_overtaken_has_one_turn_and_so_have_the_other_devices() {
+    for (other, again) in [(100, 500), (900, 500 + crate::turns::LAP)] {
+        let (mut town, ann) = begun(&HEAVY);
+        let send = |town: &mut Town, number, follows, json: &'static str| {
+            publish(
+                town,
+                2,
+                wrap(Turn { number, follows, unsettled: number }, &Body::Move(json.into())),
+            )
+        };
+        (3..6).for_each(|it| _ = publish(&mut town, it, r#"["spin"]"#));
+        send(&mut town, 500, 0, BUILD);
+        town.run_until(|it| it.time.as_secs() > 15);
+        for (number, follows) in [(other, 0), (other + 1, other), (other + 1, other)] {
+            send(&mut town, number, follows, r#"["pay"]"#);
+        }
+        send(&mut town, again, 0, BUILD);
+        town.converge();
+        let state = json!({"built": 1, "paid": 3});
+        assert_eq!(town.read(ann, &[]), state);
+        rescue(&mut town, 1, &LIGHT);
+        // A copy that was still on its way.
+        send(&mut town, 500 + 9 * crate::turns::LAP, 0, BUILD);
+        town.converge();
+        assert_eq!(town.read(ann, &[]), state);
+    }
+}
+
+#[test]
 fn a_rescue_by_the_same_module_changes_no_outcome() {
     let (mut town, ann) = begun(&HEAVY);
     (3..6).for_each(|it| _ = publish(&mut town, it, r#"["spin"]"#));
