@@ -1348,7 +1348,7 @@ components:
 
     Game:
       type: object
-      required: [state, reason, module, version, position, hash, rescued_at, entries, bytes, failures, last_failure]
+      required: [state, reason, module, version, position, hash, rescued_at, recoveries, entries, bytes, failures, last_failure]
       properties:
         state: { enum: [ready, joining, holding, gap, desync, recovery, rules, stopped] }
         reason: { type: string, description: "Why, in a sentence for people." }
@@ -1357,6 +1357,16 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         hash: { type: [string, "null"], description: As in `/v1/state`. }
         rescued_at: { type: integer, description: "The position of the owner's last rescue, or zero." }
+        recoveries:
+          type: array
+          description: The recoveries of the history that stands, the oldest first.
+          items:
+            type: object
+            required: [history, position, time_ms]
+            properties:
+              history: { type: integer, description: The history that it began. }
+              position: { type: integer, description: The last position that it kept. }
+              time_ms: { type: [integer, "null"], description: "The world's time then, unless an earlier release made it." }
         entries: { type: integer, description: The fields and rows of the state. }
         bytes: { type: integer, description: Their size. }
         failures: { type: integer, description: The rules that have failed since the peer started. }

@@ -193,6 +193,9 @@ pub struct GameReport {
     /// The position of the owner's last rescue, or zero.
     #[serde(default)]
     pub rescued_at: u64,
+    /// The recoveries of the history that stands, the oldest first, which a replay needs.
+    #[serde(default)]
+    pub recoveries: Vec<murmuration::Recovered>,
     /// How many fields and rows the state has.
     pub entries: u64,
     /// Their size.

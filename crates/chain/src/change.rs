@@ -101,6 +101,8 @@ pub enum Change {
     Name(Box<Naming>),
     /// As a join, but a peer that is off the roster may publish from the very next round.
     Return(Box<Application>),
+    /// The [moment](crate::ledger::Ledger::moment) at which this parcel's recovery branches. Only games read it.
+    Branches(u64),
 }
 
 /// A time on the logical clock: the low bits of a period, and 256ths of that.
@@ -129,7 +131,7 @@ impl Change {
             | Speaks(_) => LedgerVersion::V0,
             Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
             Tempo(_) | End(_) | Name(_) => LedgerVersion::V3,
-            Return(_) => LedgerVersion::V4,
+            Return(_) | Branches(_) => LedgerVersion::V4,
         }
     }
 

@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::recovery::Countersigned;
 use crate::types::{Branch, HistoryId, Position, Round};
 
@@ -20,6 +22,17 @@ pub enum Lineage {
     Until(Branch),
     /// The peer cannot tell until it has the recovery that began this history.
     Unknown(HistoryId),
+}
+
+/// Where and when the history that stands has had a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovered {
+    /// The history that it began.
+    pub history: HistoryId,
+    /// The last position that it kept.
+    pub position: Position,
+    /// The world's time then, unless an earlier release made it.
+    pub time_ms: Option<u64>,
 }
 
 /// Every recovery that a peer has heard of, whether or not its own history has them. Cheap to clone.
@@ -59,6 +72,18 @@ impl Histories {
     /// The recoveries of the history that stands, the latest first, as far back as they are known.
     fn standing(&self) -> impl Iterator<Item = &Countersigned> {
         std::iter::successors(self.get(self.latest()), |it| self.get(it.terms.previous))
+    }
+
+    /// The same, the oldest first, for a world whose rounds have this length.
+    pub fn recovered(&self, round_ms: u32) -> Vec<Recovered> {
+        let time_ms = |moment| ((u128::from(moment) * u128::from(round_ms)) >> 8) as u64;
+        let mut all = Vec::from_iter(self.standing().map(|it| Recovered {
+            history: it.terms.history,
+            position: it.terms.position,
+            time_ms: it.moment.map(time_ms),
+        }));
+        all.reverse();
+        all
     }
 
     /// The recovery that the standing history has after this round of `history`, if any.

@@ -108,16 +108,28 @@ pub struct Countersigned {
     pub parcel: Arc<Parcel>,
     pub terms: Box<Recovery>,
     pub application: Box<Application>,
+    /// World time at the branch, in 256ths of a period. Earlier releases neither write nor read it.
+    pub moment: Option<u64>,
 }
 
 impl Countersigned {
-    pub fn new(world: &Hash, identity: &Identity, terms: Recovery, own: Application) -> Self {
+    pub fn new(
+        world: &Hash,
+        identity: &Identity,
+        (terms, moment): (Recovery, Option<u64>),
+        own: Application,
+    ) -> Self {
         let name = ParcelId { slot: OWNER, index: 0 };
         let header = Header { round: terms.after + 1, name, sequence: 0, fraction: 0 };
         let (terms, application, mut items) = (Box::new(terms), Box::new(own), Vec::new());
         Item::Change(Change::Recovery(terms.clone())).write(&mut items);
         Item::Change(Change::Join(application.clone())).write(&mut items);
-        Self { parcel: Arc::new(Parcel::sign(world, identity, header, &items)), terms, application }
+        let mut time = Vec::new();
+        moment.into_iter().for_each(|it| Item::Change(Change::Branches(it)).write(&mut time));
+        let moment = moment.filter(|_| items.len() + time.len() <= header.room());
+        items.extend(moment.map(|_| time).unwrap_or_default());
+        let parcel = Arc::new(Parcel::sign(world, identity, header, &items));
+        Self { parcel, terms, application, moment }
     }
 
     /// The recovery that a set consists of, if any. Its signatures are not checked.
@@ -157,12 +169,16 @@ impl TryFrom<Bytes> for Countersigned {
     type Error = &'static str;
     fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {
         let unnamed = Parcel::parse(PeerId([0; 32]), bytes).map_err(|_| "not a parcel")?;
+        let moment = unnamed.items().find_map(|it| match it {
+            Item::Change(Change::Branches(moment)) => Some(moment),
+            _ => None,
+        });
         match <[Item; 2]>::try_from(Vec::from_iter(unnamed.placed_items())) {
             Ok(
                 [Item::Change(Change::Recovery(terms)), Item::Change(Change::Join(application))],
             ) if unnamed.header.name.slot == OWNER => {
                 let parcel = Arc::new(Parcel { author: terms.peer, ..unnamed.clone() });
-                Ok(Self { parcel, terms, application })
+                Ok(Self { parcel, terms, application, moment })
             }
             _ => Err("not a recovery"),
         }

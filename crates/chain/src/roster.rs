@@ -452,7 +452,7 @@ impl Roster {
             }
             Change::Recovery(_) | Change::Hello(_) | Change::Snapshot(_) | Change::Abdicate(_) => {}
             Change::Trusted | Change::Speaks(_) | Change::Amend(_) => {}
-            Change::Tempo(_) | Change::End(_) | Change::Name(_) => {}
+            Change::Tempo(_) | Change::End(_) | Change::Name(_) | Change::Branches(_) => {}
             Change::Endorse(_) | Change::Resign(_) | Change::SignHeads | Change::Today(_) => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round),
             Change::Line(line) => self.set_line(author, *line),

@@ -239,7 +239,7 @@ impl History {
         };
         let terms = Recovery::sign(&self.world, &self.owner, &roll, self.date());
         let application = self.application(caller.clone());
-        Countersigned::new(&self.ledger.world, &caller, terms, application).parcel
+        Countersigned::new(&self.ledger.world, &caller, (terms, None), application).parcel
     }
 
     /// Goes past a checkpoint, and describes the result. The hash covers every block, and the whole ledger after each.

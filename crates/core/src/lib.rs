@@ -163,7 +163,7 @@ pub use chain::change::Line;
 pub use chain::change::Recovery;
 pub use chain::client_event::{self, ClientEvent, Void};
 pub use chain::gate::{Barred, CERTIFICATE_GRACE, Gate};
-pub use chain::histories::{Histories, Lineage};
+pub use chain::histories::{Histories, Lineage, Recovered};
 pub use chain::ledger::Ending;
 pub use chain::marks::Mark;
 #[cfg(feature = "lab")]

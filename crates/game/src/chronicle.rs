@@ -6,6 +6,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::Position;
 use murmuration_chain::types::codec::prefix;
 use murmuration_client::{Bookmark, Delivery, Item};
@@ -137,6 +138,11 @@ impl Chronicle {
     /// Fails unless it has come past the line that it was to go on from.
     pub fn check_cursor(&self) -> Result<(), GameError> {
         if matches!(self.after, Some(Point::Line(_))) { Err(OTHER_HISTORY) } else { Ok(()) }
+    }
+
+    /// As [`Replay::follow`].
+    pub fn follow(&mut self, recoveries: Vec<Recovered>) -> Result<(), GameError> {
+        self.replay.follow(recoveries)
     }
 
     /// Takes the stream's next item, which is no lost gap.

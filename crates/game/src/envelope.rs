@@ -65,7 +65,10 @@ pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> By
         postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes");
     match body {
         Body::Account(_, Some(certificate)) => bytes.extend(certificate.encode()),
-        Body::Activation(.., Some(activation)) => bytes.extend(crate::envelope::pack(activation)),
+        Body::Activation(.., Some(it)) => {
+            bytes.extend(pack(it));
+            bytes.extend(it.history.iter().flat_map(pack));
+        }
         _ => {}
     }
     bytes.into()
@@ -79,7 +82,11 @@ pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
             postcard::take_from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
         match &mut body {
             Body::Account(_, certificate) => *certificate = postcard::from_bytes(rest).ok(),
-            Body::Activation(.., activation) => *activation = postcard::from_bytes(rest).ok(),
+            Body::Activation(.., activation) => {
+                *activation = postcard::take_from_bytes(rest).ok().map(|(it, rest)| {
+                    Signed { history: postcard::from_bytes(rest).ok(), ..it }.into()
+                })
+            }
             _ => {}
         }
         let follows = if back == 0 { 0 } else { number.checked_sub(back)? };

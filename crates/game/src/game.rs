@@ -207,6 +207,11 @@ impl Game {
         self.before_timers.clear();
         for place in 0..self.replicas.len() {
             stage.on(&mut self.replicas[place], |it, stage| {
+                it.enter_history(
+                    stage,
+                    time_ms,
+                    terms.base.map_or(it.head.position, |it| it.position),
+                );
                 it.head.time_ms = time_ms;
                 let (module, abi) = (it.module(), it.record.abi());
                 it.activate(stage, terms)?;
@@ -250,7 +255,10 @@ impl Game {
         stage.library.get(self.replicas[place].module())?;
         self.time_ms = self.time_ms.max(id.0);
         self.before_timers.entry(place).or_insert_with(|| self.replicas[place].clone());
-        stage.on(&mut self.replicas[place], |it, stage| it.fire(stage, id))?;
+        stage.on(&mut self.replicas[place], |it, stage| {
+            it.enter_history(stage, id.0, it.head.position);
+            it.fire(stage, id)
+        })?;
         self.note_timers(place);
         Ok(true)
     }
@@ -286,7 +294,11 @@ impl Game {
         };
         let mut is_patched = false;
         if let Some(place) = self.place_of(topic) {
-            let terms = Terms::in_event(stage.world, payload, self.replicas[place].head.activation);
+            let terms = Terms::in_event(
+                stage.world,
+                (payload, item.place.history),
+                self.replicas[place].head.activation,
+            );
             if let Some(terms) =
                 terms.filter(|it| it.base.is_some() && it.serial > self.activation())
             {
@@ -299,6 +311,7 @@ impl Game {
             let (timers_set, is_dealers) =
                 (replica.head.timers_set, payload.starts_with(MEMBERS_PREFIX));
             stage.on(replica, |it, stage| {
+                it.enter_history(stage, time_ms, position);
                 it.pass(position, time_ms, item.place.history);
                 match (&item.delivery, terms) {
                     (_, Some(terms)) => {

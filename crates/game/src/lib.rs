@@ -42,6 +42,7 @@ mod outbox;
 mod player;
 mod prediction;
 mod record;
+mod recoveries;
 mod replaying;
 mod replica;
 mod screen;

@@ -4,13 +4,13 @@
 //! draft. It then [signs](Mandate::sign) that, and the peer spreads the module and publishes the activation.
 
 use bytes::Bytes;
-use murmuration_chain::types::{BlobOffer, Identity, Signature, World};
+use murmuration_chain::types::{BlobOffer, HistoryId, Identity, Signature, World};
 use murmuration_module::ModuleId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::envelope::pack;
-use crate::terms::Terms;
+use crate::terms::{Signed, Terms};
 use crate::{GameError, millis};
 
 /// A serial number is a date, and no later activation may have a lower one. This allows for a clock that was wrong.
@@ -38,22 +38,27 @@ pub(crate) struct Warrant {
 }
 
 impl Warrant {
-    pub fn sign(world: &World, owner: &Identity, terms: Terms) -> Self {
+    pub fn sign(world: &World, owner: &Identity, terms: Terms, history: Option<HistoryId>) -> Self {
         Self {
             offer: BlobOffer::sign(world, owner, terms.module),
-            payload: terms.sign(world, owner),
+            payload: terms.sign_in(history, world, owner),
         }
+    }
+
+    /// The only history in which it counts.
+    pub fn history(&self) -> Option<HistoryId> {
+        Signed::read(&self.payload)?.history
     }
 
     /// Its terms, if the world's owner has signed all of it.
     pub fn terms(&self, world: &World) -> Option<Terms> {
-        Terms::in_event(world, &self.payload, 0)
+        Terms::in_event(world, (&self.payload, self.history()), 0)
             .filter(|it| it.module == self.offer.hash && self.offer.is_authentic(world))
     }
 }
 
-pub(crate) fn draft(world: &World, terms: Terms) -> Bytes {
-    pack(&(world, terms)).into()
+pub(crate) fn draft(world: &World, terms: Terms, history: Option<HistoryId>) -> Bytes {
+    pack(&(world, terms, history)).into()
 }
 
 fn request_statement(module: ModuleId) -> Vec<u8> {
@@ -87,7 +92,7 @@ impl Mandate {
         draft: &[u8],
         (module, rescue): (&[u8], bool),
     ) -> Result<Bytes, GameError> {
-        let (named, terms): (World, Terms) = read(draft, "draft of an activation")?;
+        let (named, terms, history): (World, Terms, _) = read(draft, "draft of an activation")?;
         let now_ms = millis(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         // A world that was founded with no module takes its first one where its game was stored.
         let goes_back = terms.base.is_some_and(|it| it.replays || named.module().is_some());
@@ -98,7 +103,7 @@ impl Mandate {
         } else if goes_back && !rescue {
             "the peer says that its game never started, so activate with `rescue`"
         } else {
-            return Ok(pack(&Warrant::sign(&named, owner, terms)).into());
+            return Ok(pack(&Warrant::sign(&named, owner, terms, history)).into());
         };
         Err(GameError::bad_request(why))
     }

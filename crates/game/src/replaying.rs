@@ -85,7 +85,9 @@ impl Replica {
 
     /// Takes an activation's event, which may be the rescue's own or a later one.
     pub fn end_replay(&mut self, world: &World, payload: &Bytes) {
-        let is_over = |it: &Replaying| Terms::in_event(world, payload, it.serial - 1).is_some();
+        let is_over = |it: &Replaying| {
+            Terms::in_event(world, (payload, self.head.history), it.serial - 1).is_some()
+        };
         if let Some(it) = self.replay().filter(is_over) {
             self.record.put_replaying(&Replaying { ended_ms: Some(self.head.time_ms), ..it });
         }

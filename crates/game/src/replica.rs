@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Event, HistoryId, PeerId, Position, Topic, World};
 use murmuration_module::{Failure, Limits, Manifest, ModuleId, Ran, State, Verdict};
@@ -42,7 +43,7 @@ pub(crate) struct Head {
     pub position: Position,
     /// The time of the last position or timer.
     pub time_ms: u64,
-    /// The history of the last position, if it has had one.
+    /// The history of the last position, or a later one that it has entered since.
     pub history: Option<HistoryId>,
     pub timers_set: u64,
     /// That of its last news.
@@ -53,6 +54,8 @@ pub(crate) struct Head {
 /// What a replica works with, and what it has to say.
 pub(crate) struct Stage<'a> {
     pub world: &'a World,
+    /// Those of the history that stands, at least as far as the game has got.
+    pub recoveries: &'a [Recovered],
     /// The player's topic. With none, the notes are those of every topic.
     pub topic: Option<&'a Topic>,
     pub library: &'a mut Library,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::{
     Event, EventId, Identity, Offer, PeerId, Position, Timestamp, Topic, World,
 };
@@ -55,6 +56,7 @@ type Modules = Box<dyn FnMut(ModuleId) -> Option<Bytes>>;
 /// Plays a world's stored events through its rules, from its beginning or from a snapshot.
 pub struct Replay {
     world: World,
+    recoveries: Vec<Recovered>,
     modules: Modules,
     library: Library,
     topic: Option<Topic>,
@@ -98,6 +100,7 @@ impl Replay {
         let (world, library) = (world.clone(), Library::new(load));
         Self {
             world,
+            recoveries: Vec::new(),
             modules,
             library,
             topic,
@@ -117,12 +120,25 @@ impl Replay {
         Ok(())
     }
 
+    /// Takes the recoveries that the peer has named since an item was read, before that is applied.
+    pub fn follow(&mut self, recoveries: Vec<Recovered>) -> Result<(), GameError> {
+        let until_ms = crate::recoveries::agree_until(&self.recoveries, &recoveries);
+        if until_ms.zip(self.game.as_ref()).is_some_and(|(ms, game)| game.time_ms > ms) {
+            return Err(GameError::NewsLost("the owner's recovery has given up what was replayed"));
+        }
+        self.recoveries = recoveries;
+        Ok(())
+    }
+
     /// Looks at an item before any is applied. A replay that will pass the base of a rescue must foresee every item up to that rescue.
     pub fn foresee(&mut self, item: &Item) {
         let (rescues, serial) = &mut self.rescues;
         let last = self.game.iter().map(Game::activation).fold(*serial, u64::max);
         let Delivery::Event(event) = &item.delivery else { return };
-        let Some(terms) = Terms::in_event(&self.world, &event.payload, last) else { return };
+        let Some(terms) = Terms::in_event(&self.world, (&event.payload, item.place.history), last)
+        else {
+            return;
+        };
         *serial = terms.serial;
         if let Some(base) = terms.base {
             rescues.retain(|it| it.base.position < base.position);
@@ -140,8 +156,11 @@ impl Replay {
         mut work: impl FnMut(&mut Option<Game>, &mut Stage) -> Result<T, Halt>,
     ) -> Result<T, GameError> {
         loop {
-            let Self { world, library, topic, notes, game, .. } = self;
-            match work(game, &mut Stage { world, topic: topic.as_ref(), library, notes }) {
+            let Self { world, recoveries, library, topic, notes, game, .. } = self;
+            match work(
+                game,
+                &mut Stage { world, recoveries, topic: topic.as_ref(), library, notes },
+            ) {
                 Ok(done) => return Ok(done),
                 Err(Halt::Stuck(words)) => return Err(GameError::Broken(words)),
                 Err(Halt::Needs(id)) => {

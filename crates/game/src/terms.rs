@@ -1,6 +1,6 @@
 //! What the owner signs to [activate](crate::activation) a module.
 
-use murmuration_chain::types::{Position, Signature};
+use murmuration_chain::types::{HistoryId, Position, Signature};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,4 +26,7 @@ pub(crate) struct Base {
 pub(crate) struct Signed {
     pub terms: Terms,
     pub signature: Signature,
+    /// The only history in which it counts. It follows the rest, and one of a module of ABI 1 has none.
+    #[serde(skip)]
+    pub history: Option<HistoryId>,
 }

@@ -97,7 +97,13 @@ impl Replica {
                 reveal_by,
                 players,
             };
-            self.record.open_showdown(serial, Tally::new(&world.id(), terms), |it| it.to_string());
+            let mut tally = Tally::new(&world.id(), terms);
+            // A history that was given up may have had a showdown on the very same terms.
+            if let Some(history) = self.head.history.filter(|it| it.0 > 0 && self.record.abi() >= 2)
+            {
+                tally.id = blake3::keyed_hash(&tally.id, &history.0.to_le_bytes()).into();
+            }
+            self.record.open_showdown(serial, tally, |it| it.to_string());
             if it.deposit {
                 self.record.ask_for_deposits(serial);
             }

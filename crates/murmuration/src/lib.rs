@@ -78,6 +78,8 @@ pub use murmuration_client::showdown::{
 pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
 };
+#[doc(hidden)]
+pub use murmuration_core::Recovered;
 pub use murmuration_core::topics::Sections;
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,

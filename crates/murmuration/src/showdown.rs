@@ -62,15 +62,16 @@ impl Node {
         showdown: &Showdown,
         value: Option<&[u8]>,
     ) -> Pending<Result<Revealed, ShowdownError>> {
-        self.commit_reveal_in((None, showdown.after), showdown, value)
+        let id = Tally::new(&self.state.world_file.world.id(), showdown.clone()).id;
+        self.commit_reveal_in((None, showdown.after), (id, showdown), value)
     }
 
-    /// The same, with only the events of a topic, of which none lies between the showdown's opening and `after`.
+    /// The same under a given ID, with only the events of a topic, of which none lies between the showdown's opening and `after`.
     #[doc(hidden)]
     pub fn commit_reveal_in(
         &self,
         (topic, after): (Option<Topic>, Position),
-        showdown: &Showdown,
+        (id, showdown): ([u8; 32], &Showdown),
         value: Option<&[u8]>,
     ) -> Pending<Result<Revealed, ShowdownError>> {
         let (reply, answer) =
@@ -79,7 +80,7 @@ impl Node {
             let _ = reply.send(Err(error.into()));
         } else {
             let (me, secret) = (self.id(), self.state.commitment_secret);
-            let tally = Tally::new(&self.state.world_file.world.id(), showdown.clone());
+            let tally = Tally::of_stakes(showdown.clone(), id, []);
             let commitment = value.map(|value| tally.commitment(me, &secret, random(), value));
             let stream = self.read_again(after);
             let (calls, called_at) = (self.calls.clone(), self.time());

@@ -188,6 +188,7 @@ impl Node {
         }
         let snapshot = snapshot_store.manifests().last().map(|newest| newest.offer().position);
         let has_game = options.data_dir.join(crate::HAS_GAME).exists();
+        peer.time_recoveries();
         // An archive needs every round anyway, and their holders may drop them while it leaps.
         peer.allow_leaps(!log.is_archive() && (has_game || options.world.world.module().is_some()));
         if log.is_archive() {

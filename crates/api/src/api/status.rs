@@ -109,8 +109,10 @@ impl Api {
 }
 
 pub(super) async fn status(State(api): Shared) -> Json<Report> {
-    let game = api.game.report_with_hash().await;
-    Json(Report { game, ..api.report() })
+    let (mut game, report) = (api.game.report_with_hash().await, api.report());
+    // They are read last, so that none before the report's time is missing.
+    game.iter_mut().for_each(|it| it.recoveries = api.node.recoveries());
+    Json(Report { game, ..report })
 }
 
 pub(super) async fn stages(State(api): Shared) -> Json<Stages> {

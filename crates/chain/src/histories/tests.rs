@@ -33,7 +33,7 @@ fn recovery(history: u64, previous: u64, after: u64) -> Countersigned {
     let contact = Contact { id: key.id(), addr: ([127, 0, 0, 1], 1).into(), relay: None };
     let own = Application::new((&world.id(), Scheme::Insecure), &key, contact, Round(after), 0);
     let terms = Recovery::named(&world, &key, &roll, HistoryId(history));
-    Countersigned::new(&world.id(), &key, terms, own)
+    Countersigned::new(&world.id(), &key, (terms, None), own)
 }
 
 /// The first round that is a history's own. A peer is in that history only from then on.

@@ -47,18 +47,28 @@ pub struct Naming {
     signature: Signature,
 }
 
+/// In periods.
+fn life(world: &World) -> u64 {
+    (LIFE.0 / u64::from(world.round_ms.max(1))).max(LIFE.1)
+}
+
 impl Naming {
     /// Signs the `voters` that are to follow the `present` ones.
     pub fn sign(world: &World, owner: &Identity, present: &Voters, voters: &[PeerId]) -> Self {
-        let life = (LIFE.0 / u64::from(world.round_ms.max(1))).max(LIFE.1);
         let unsigned = Self {
             voters: Vec::from_iter(BTreeSet::from_iter(voters.iter().copied())),
             revision: present.revision.saturating_add(1),
             history: present.history,
-            expires: present.time.saturating_add(life),
+            expires: present.time.saturating_add(life(world)),
             signature: Signature([[0; 32]; 2]),
         };
         Self { signature: owner.sign(&unsigned.statement(&world.id())), ..unsigned }
+    }
+
+    /// The start of the period of the world's time in which it was signed.
+    #[doc(hidden)]
+    pub fn signed_ms(&self, world: &World) -> u64 {
+        self.expires.saturating_sub(life(world)).saturating_mul(world.round_ms.into())
     }
 
     #[doc(hidden)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use murmuration::client::Item;
-use murmuration::{Bookmark, Bytes, Delivery, Position, Topic, World, WorldFile};
+use murmuration::{Bookmark, Bytes, Delivery, Position, Recovered, Topic, World, WorldFile};
 use murmuration_cli::{Addresses, Client};
 use murmuration_game::{Chronicle, Module, ModuleId, Point};
 
@@ -68,7 +68,9 @@ impl Replay {
             Some(_) => Point::Place(end.into()),
             None => self.after.unwrap_or(Point::Place(Bookmark::default())),
         };
-        let (replay, mut stream) = self.origin(&client, &world, after.position(), &reach).await?;
+        let (recoveries, mut known_until) = recoveries_until(&client).await?;
+        let (replay, mut stream) =
+            self.origin(&client, (&world, &recoveries), after.position(), &reach).await?;
         let mut out = Vec::new();
         let mut chronicle = Chronicle::open(replay, after, self.through, &mut out)?;
         let mut witness = Witness::new(&client, &self.data, chronicle.position()).await?;
@@ -77,6 +79,11 @@ impl Replay {
                 return Ok(());
             }
             let item = stream.next().await?;
+            if item.as_ref().is_some_and(|it| it.time >= known_until) {
+                let recoveries;
+                (recoveries, known_until) = recoveries_until(&client).await?;
+                chronicle.follow(recoveries)?;
+            }
             let has_all_events = !self.follow && chronicle.position() >= end;
             match item {
                 Some(item) if has_all_events && self.through.is_none() => {
@@ -124,7 +131,7 @@ impl Replay {
     async fn origin(
         &self,
         client: &Client,
-        world: &World,
+        (world, recoveries): (&World, &[Recovered]),
         mut at_most: Position,
         reach: &Reach,
     ) -> anyhow::Result<(murmuration_game::Replay, Stream)> {
@@ -137,6 +144,7 @@ impl Replay {
                 self.topic.clone(),
                 Box::new(modules),
             );
+            replay.follow(recoveries.to_vec())?;
             let (place, bytes) = snapshot(client, &self.data, at_most).await?.unzip();
             let place = place.unwrap_or_default();
             let mut stream = match Stream::open(client, place).await {
@@ -185,6 +193,13 @@ async fn reach(client: &Client) -> anyhow::Result<Reach> {
         );
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+/// The world's recoveries, and a time before which it has had no others.
+async fn recoveries_until(client: &Client) -> anyhow::Result<(Vec<Recovered>, Duration)> {
+    let status = client.status().await?;
+    let game = status.game.context("this peer's game has stopped")?;
+    Ok((game.recoveries, Duration::from_millis(status.time_ms)))
 }
 
 /// Refuses a point that the peer knows to be of another history, or has yet to reach.

@@ -352,6 +352,12 @@ impl Client {
         self.reader.ledger().map(|it| it.version()).or(said).unwrap_or_default()
     }
 
+    /// The recoveries of the history that stands, with each that comes before anything that it has handed out.
+    #[doc(hidden)]
+    pub fn recoveries(&self) -> Vec<murmuration_chain::histories::Recovered> {
+        self.hands.trust.histories.recovered(self.link.world.round_ms)
+    }
+
     /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
     pub fn sealed_snapshots(&self) -> &[Offer] {
         self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)

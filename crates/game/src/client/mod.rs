@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::{Gap, Offer, Phase, Position, Post, Ticket, Time};
 use murmuration_client::{self as client, Bookmark, Client, Ended, Item, Output, Reading};
 use murmuration_module::ModuleId;
@@ -166,6 +167,10 @@ impl Link for Visitor<'_> {
                 Input::Origin(Bookmark::default(), None)
             }
         }))
+    }
+
+    fn recoveries(&self) -> Vec<Recovered> {
+        self.client.recoveries()
     }
 
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError> {

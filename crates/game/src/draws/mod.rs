@@ -225,8 +225,22 @@ impl Record {
 impl Replica {
     /// Notes a wish. Unless an event has made it, it is dealt at the end of a period, with those of the other timers.
     pub fn wish(&mut self, world: &World, serial: u64, timer: Timer) {
-        let wish = Wish { timer, silent: BTreeSet::new() };
-        self.record.put(&wish_key(WAITING, &serial.to_be_bytes()), &wish);
+        self.put_wish(world, &serial.to_be_bytes(), &Wish { timer, silent: BTreeSet::new() });
+    }
+
+    /// Has the wishes of every open draw wait for another.
+    pub fn deal_again(&mut self, world: &World) {
+        let open = self.record.draws().filter(|it| it.1.purpose == Purpose::Wishes);
+        for serial in Vec::from_iter(open.map(|it| it.0)) {
+            self.record.0.delete(&draw_key(serial));
+            for (number, wish) in self.record.take_wishes(serial) {
+                self.put_wish(world, &number, &wish);
+            }
+        }
+    }
+
+    fn put_wish(&mut self, world: &World, number: &[u8], wish: &Wish) {
+        self.record.put(&wish_key(WAITING, number), wish);
         let (now_ms, period_ms) = (self.head.time_ms, u64::from(world.round_ms.max(1)));
         self.deal_at((now_ms - now_ms % period_ms).saturating_add(period_ms));
     }
@@ -313,7 +327,9 @@ impl Replica {
                 self.take_application(world, Seat { id, key }, proof)
             }
             // The owner may have signed a list that was never sealed, which a stranger must not bring in.
-            Some(Message::Voters(naming)) if naming.voters.contains(&id) => {
+            Some(Message::Voters(naming))
+                if naming.voters.contains(&id) && !self.has_given_up(stage, &naming) =>
+            {
                 self.take_naming(world, naming)
             }
             Some(Message::Check)

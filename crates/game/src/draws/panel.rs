@@ -9,7 +9,7 @@ use super::shares::{Key, Share};
 use super::{Purpose, Stamp};
 use crate::envelope::pack;
 use crate::record::{Kind, Record, key};
-use crate::replica::Replica;
+use crate::replica::{Replica, Stage};
 
 /// All but one of the dealers can foresee a draw, and any two can hold it up. Journal 6500 has the chances.
 const DEALERS: usize = 5;
@@ -201,6 +201,17 @@ impl Replica {
             panel.was_full |= panel.list.len() == LISTED;
         }
         self.record.put_panel(&panel);
+    }
+
+    /// Whether a naming was signed in rounds that a recovery has given up. From ABI 2 on it then counts for nothing.
+    pub(super) fn has_given_up(&self, stage: &Stage, naming: &Naming) -> bool {
+        let had = || stage.recoveries.iter().filter(|it| Some(it.history) <= self.head.history);
+        let is_ancestor = naming.history.0 == 0 || had().any(|it| it.history == naming.history);
+        let is_earlier = Some(naming.history) < self.head.history;
+        let left_ms = had().find(|it| it.history > naming.history).and_then(|it| it.time_ms);
+        self.record.abi() >= 2
+            && is_earlier
+            && (!is_ancestor || left_ms.is_some_and(|it| it <= naming.signed_ms(stage.world)))
     }
 
     /// The owner has named other voters, who can then take free places at once.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::{EventId, Naming, Offer, PeerId, Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
@@ -79,6 +80,9 @@ pub(crate) trait Link {
     fn restart(&mut self, start: Start);
 
     fn read(&mut self) -> Result<Option<Input>, GameError>;
+
+    /// Those of the history that stands, with each that comes before anything that has been read.
+    fn recoveries(&self) -> Vec<Recovered>;
 
     /// Why it is not live, unless it is.
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError>;

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::histories::Recovered;
 use murmuration_chain::types::{Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
@@ -77,6 +78,8 @@ pub(crate) struct Engine {
     item: Option<Item>,
     /// The activations that take effect before their own positions, in order.
     rescues: Vec<Rescue>,
+    /// The link's, as of the last input.
+    recoveries: Vec<Recovered>,
     /// The module that it has been asking for since this time.
     awaited: Option<(ModuleId, Duration)>,
     /// Why it has left the stream, until it is ready again.
@@ -136,6 +139,7 @@ impl Engine {
             shown: None,
             item: None,
             rescues: Vec::new(),
+            recoveries: Vec::new(),
             awaited: None,
             own_wait: None,
             told_wait: None,

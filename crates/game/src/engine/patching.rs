@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_chain::types::{BlobOffer, LedgerVersion, Position, Post};
+use murmuration_chain::types::{BlobOffer, HistoryId, LedgerVersion, Position, Post};
 
 use super::stuck::{Cause, UNCOVERED};
 use super::{Ahead, Engine, Held, Link, Mode};
@@ -45,6 +45,8 @@ pub(super) struct Patching {
 
 struct Signed {
     terms: Terms,
+    /// The only one in which it counts.
+    history: Option<HistoryId>,
     /// A draft has none, and no events.
     offer: Option<BlobOffer>,
     /// One for each topic, under the highest numbers.
@@ -126,6 +128,7 @@ impl Engine {
 
     pub(super) fn review_patches(&mut self, has_caught_up: bool) {
         let is_stuck = matches!(&self.mode, Mode::Stuck(it) if it.ahead != Ahead::Sought && !matches!(it.cause, Cause::Lacks(id) if self.library.has(id)));
+        let is_level = self.sender.is_some() || (is_stuck && has_caught_up);
         match self.patches.front().map(|it| it.signed.as_ref().map(|it| it.terms)) {
             // A snapshot may have taken the game past it, or another activation may have come first.
             Some(Some(terms))
@@ -133,7 +136,8 @@ impl Engine {
             {
                 self.conclude_patch(terms.serial, Outcome::Taken)
             }
-            Some(None) if self.sender.is_some() || (is_stuck && has_caught_up) => {
+            Some(Some(_)) if is_level && self.is_patch_void() => self.patches[0].signed = None,
+            Some(None) if is_level => {
                 let order = self.patches.pop_front().expect("it was just seen").order;
                 match self.sign(&order) {
                     Ok(signed) => self.patches.push_front(Patching { order, signed: Some(signed) }),
@@ -142,6 +146,15 @@ impl Engine {
             }
             _ => {}
         }
+    }
+
+    /// Whether the game has had all that stands of the history for which the first patch was signed.
+    fn is_patch_void(&self) -> bool {
+        let signed = self.patches.front().and_then(|it| it.signed.as_ref());
+        let history = signed.filter(|it| it.end.is_none()).and_then(|it| it.history);
+        history
+            .zip(self.recoveries.last())
+            .is_some_and(|(own, last)| own < last.history && last.position <= self.furthest())
     }
 
     fn sign(&mut self, order: &Order) -> Result<Signed, String> {
@@ -163,12 +176,17 @@ impl Engine {
         };
         let manifest = self.library.get(module).map_err(words)?.module().manifest().clone();
         let (mut topics, ledger) = (topics_of(&manifest)?, self.least_ledger(manifest.abi));
+        // Peers of an earlier release must be able to take a module of ABI 1, and they read no history.
+        let latest = self.recoveries.last().map(|it| it.history).unwrap_or_default();
+        let history = (manifest.abi >= 2).then_some(latest);
         // What comes signed was tried as a draft.
-        if !matches!(order.authority, Authority::Signed(_)) {
-            self.try_out(terms, &order.accepted).map_err(words)??;
+        match &order.authority {
+            Authority::Signed(it) if it.history() != history => return Err(OUTDATED.into()),
+            Authority::Signed(_) => {}
+            _ => self.try_out(terms, &order.accepted).map_err(words)??,
         }
         let warrant = match &order.authority {
-            Authority::Key(owner) => Some(Warrant::sign(&desk.player.world, owner, terms)),
+            Authority::Key(owner) => Some(Warrant::sign(&desk.player.world, owner, terms, history)),
             Authority::Request(..) => None,
             Authority::Signed(warrant) => Some(warrant.clone()),
         };
@@ -181,6 +199,7 @@ impl Engine {
         let offer = warrant.map(|it| it.offer);
         Ok(Signed {
             terms,
+            history,
             offer,
             events,
             from: 0,
@@ -251,6 +270,7 @@ impl Engine {
         };
         let stage = &mut Stage {
             world: &self.desk.player.world,
+            recoveries: &self.recoveries,
             topic: None,
             library: &mut self.library,
             notes: &mut Vec::new(),
@@ -281,7 +301,7 @@ impl Engine {
         if let Some(Patching { order, signed: Some(signed) }) = self.patches.pop_front_if(is_draft)
             && let Authority::Request(_, reply) = order.authority
         {
-            _ = reply.send(mandate::draft(&self.desk.player.world, signed.terms));
+            _ = reply.send(mandate::draft(&self.desk.player.world, signed.terms, signed.history));
         }
         // Otherwise this peer's crash would leave every game waiting for the module.
         if let Some(Patching { signed: Some(signed), .. }) = self.patches.front_mut()

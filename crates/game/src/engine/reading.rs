@@ -12,6 +12,7 @@ use super::{Engine, Held, Input, Link, Mode, Start};
 use crate::engine::trouble::{Trouble, stage};
 use crate::game::{Game, Progress};
 use crate::library::Halt;
+use crate::recoveries::agree_until;
 use crate::snapshot::Clock;
 use crate::{GameError, News, Wait, inherit, lock, millis};
 
@@ -57,17 +58,27 @@ impl Engine {
 
     /// Takes the link's next input. An item that the game can use is left in `item`.
     pub(super) fn read(&mut self, link: &mut dyn Link) -> Result<bool, GameError> {
-        match link.read()? {
-            None => return Ok(false),
-            Some(Input::Origin(place, bytes)) => self.load(link, place, bytes)?,
-            Some(Input::GivenUp) => self.go_back(link),
-            Some(Input::Item(Item {
-                delivery: Delivery::Gap(Gap::Lost { through, .. }), ..
-            })) => self.cross_gap(link, through),
-            Some(Input::Item(Item { delivery: Delivery::Gap(_), .. })) => {}
-            Some(Input::Item(item)) => self.item = Some(item),
+        let Some(input) = link.read()? else { return Ok(false) };
+        let has_overrun = self.hear_of_recoveries(link);
+        match input {
+            Input::Origin(place, bytes) => self.load(link, place, bytes)?,
+            Input::GivenUp => self.go_back(link),
+            Input::Item(_) if has_overrun => self.go_back(link),
+            Input::Item(Item { delivery: Delivery::Gap(Gap::Lost { through, .. }), .. }) => {
+                self.cross_gap(link, through)
+            }
+            Input::Item(Item { delivery: Delivery::Gap(_), .. }) => {}
+            Input::Item(item) => self.item = Some(item),
         }
         Ok(true)
+    }
+
+    /// Returns whether the game has played past the time of one that is news, or that has been overruled.
+    fn hear_of_recoveries(&mut self, link: &dyn Link) -> bool {
+        let known = std::mem::replace(&mut self.recoveries, link.recoveries());
+        let until_ms = agree_until(&known, &self.recoveries).map(|it| it.max(self.origin.time_ms));
+        matches!((&self.held, until_ms), (Held::Game(game), Some(ms)) if game.time_ms > ms)
+            && !matches!(self.mode, Mode::Loading(_))
     }
 
     pub(super) fn restart(&mut self, link: &mut dyn Link, start: Start) {

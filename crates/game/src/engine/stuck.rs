@@ -163,8 +163,8 @@ impl Engine {
         stuck.seen = stuck.seen.max(item.place.position);
         let Delivery::Event(event) = item.delivery else { return Ok(true) };
         stuck.has_moves |= is_move(&event.payload);
-        if let Some(terms) = Terms::in_event(&self.desk.player.world, &event.payload, stuck.serial)
-        {
+        let said = (&event.payload, item.place.history);
+        if let Some(terms) = Terms::in_event(&self.desk.player.world, said, stuck.serial) {
             stuck.serial = terms.serial;
             if matches!(stuck.cause, Cause::Lacks(id) if id != terms.module()) {
                 stuck.replaced_at.get_or_insert(event.position);

@@ -25,6 +25,7 @@ macro_rules! stage {
     ($engine:ident) => {
         &mut $crate::replica::Stage {
             world: &$engine.desk.player.world,
+            recoveries: &$engine.recoveries,
             topic: $engine.topic.as_ref(),
             library: &mut $engine.library,
             notes: &mut $engine.notes,

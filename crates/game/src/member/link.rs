@@ -315,6 +315,10 @@ impl Link for Member {
         }
     }
 
+    fn recoveries(&self) -> Vec<murmuration::Recovered> {
+        self.node.recoveries()
+    }
+
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError> {
         while let Poll::Ready(Some((phase, _))) =
             self.states.poll_next_unpin(&mut Context::from_waker(&self.waker))

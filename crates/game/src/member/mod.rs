@@ -30,11 +30,11 @@ pub(crate) use self::repair::Restarts;
 pub use self::retell::Retelling;
 pub use self::session::JsonSession;
 pub(crate) use self::signal::Signal;
+use crate::activation::activated_module;
 use crate::engine::{Engine, Manner, Order, Reached};
 use crate::game::Game;
 use crate::outbox::Outbox;
 use crate::screen::Desk;
-use crate::terms::Terms;
 use crate::{GameError, Opening, lock};
 
 /// A game that is behind leaves a batch this often: twice in a frame at 60 Hz.
@@ -159,7 +159,7 @@ async fn until_module(node: &Node) -> Result<(), Stopped> {
         let through = loop {
             match stream.next().await {
                 Ok(Delivery::Event(it))
-                    if Terms::in_event(node.world(), &it.payload, 0).is_some() =>
+                    if activated_module(node.world(), &it.payload).is_some() =>
                 {
                     return Ok(());
                 }

@@ -65,6 +65,7 @@ impl Retelling {
         let folder = self.node.options().data_dir.clone();
         let modules = move |id: ModuleId| murmuration::stored_module(&folder, id.0).ok()?;
         let mut replay = Replay::new(Module::load, self.node.world(), None, Box::new(modules));
+        replay.follow(self.node.recoveries()).ok()?;
         snapshot.iter().try_for_each(|it| replay.restore(&it.bytes)).ok()?;
         Some(replay)
     }

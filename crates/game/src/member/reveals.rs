@@ -33,8 +33,8 @@ impl Reveals {
         let stored = file.strip_prefix(PREFIX).and_then(|it| postcard::from_bytes(it).ok());
         let mut open: Showdowns = stored.unwrap_or_default();
         open.retain(|_, it| it.1.reveal_by > node.time());
-        for (after, terms) in open.values() {
-            drop(node.commit_reveal_in(after.clone(), terms, None));
+        for (id, (after, terms)) in &open {
+            drop(node.commit_reveal_in(after.clone(), (*id, terms), None));
         }
         Self { seen: open.keys().copied().collect(), open, path }
     }
@@ -49,7 +49,7 @@ impl Reveals {
             if bids.awaits(record, player.id, &player.account) {
                 let (after, terms) =
                     ((topic.clone(), game.clock.position), bids.whole_terms(record));
-                drop(node.commit_reveal_in(after.clone(), &terms, None));
+                drop(node.commit_reveal_in(after.clone(), (bids.id, &terms), None));
                 self.open.insert(bids.id, (after, terms));
             }
         }

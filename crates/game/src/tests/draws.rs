@@ -339,6 +339,12 @@ fn shadow(town: &Town, known: &mut Option<(Bookmark, Game)>) -> Game {
         |at: Bookmark| at.position == Position(0) || town.log.iter().any(|it| it.place == at);
     let mut notes = Vec::new();
     with_stage(&town.world, &mut notes, |stage| {
+        let stage = &mut Stage {
+            recoveries: &town.recoveries,
+            library: stage.library,
+            notes: stage.notes,
+            ..*stage
+        };
         let id = stage.library.add(town.modules.values().next().unwrap());
         let (_, mut game) = known.take().filter(|it| stands(it.0)).unwrap_or_else(|| {
             (Bookmark::default(), Game::begin(stage, id, None, None).unwrap().unwrap())
@@ -355,6 +361,12 @@ fn shadow(town: &Town, known: &mut Option<(Bookmark, Game)>) -> Game {
 /// The chests that have been opened once these events have been tried.
 fn loot_after(town: &Town, mut game: Game, events: &[(PeerId, Post)]) -> BTreeMap<String, Value> {
     with_stage(&town.world, &mut Vec::new(), |stage| {
+        let stage = &mut Stage {
+            recoveries: &town.recoveries,
+            library: stage.library,
+            notes: stage.notes,
+            ..*stage
+        };
         for (author, Post { topic, payload }) in events.iter().cloned() {
             let position = game.clock.position + 1;
             let place = Bookmark::new(position, town.history);
@@ -506,6 +518,7 @@ fn open_chests_at_random(seed: u64) -> (usize, usize) {
     let modules = town.modules.clone();
     let mut replay =
         Replay::new(load, &town.world, None, Box::new(move |id| modules.get(&id).cloned()));
+    replay.follow(town.recoveries.clone()).unwrap();
     town.log.iter().for_each(|it| drop(replay.apply(it).unwrap()));
     assert_eq!(
         rows(&Game::decode(&replay.snapshot().unwrap()).unwrap(), "loot"),

@@ -38,6 +38,7 @@ fn true_news(town: &Town, topic: Option<Topic>) -> Vec<Notice> {
     let modules = town.modules.clone();
     let mut replay =
         Replay::new(load, &town.world, topic, Box::new(move |id| modules.get(&id).cloned()));
+    replay.follow(town.recoveries.clone()).unwrap();
     let end =
         Item { delivery: Delivery::Time(town.time), time: town.time, place: Bookmark::default() };
     town.log

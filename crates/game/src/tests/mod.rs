@@ -8,6 +8,7 @@ mod draws;
 mod faults;
 mod limits;
 mod patches;
+mod recoveries;
 mod rescues;
 mod sim;
 mod topics;
@@ -90,7 +91,9 @@ pub(crate) struct Device {
 /// All devices of a test share their instances, since there are thousands.
 fn with_stage<T>(world: &World, notes: &mut Vec<Note>, work: impl FnOnce(&mut Stage) -> T) -> T {
     thread_local!(static LIBRARY: RefCell<Library> = Library::new(load).into());
-    LIBRARY.with_borrow_mut(|library| work(&mut Stage { world, topic: None, library, notes }))
+    LIBRARY.with_borrow_mut(|library| {
+        work(&mut Stage { world, recoveries: &[], topic: None, library, notes })
+    })
 }
 
 impl Device {

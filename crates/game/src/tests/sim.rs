@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use murmuration_chain::histories::Recovered;
+
 use super::*;
 use crate::engine::{Dispute, Engine, Input, Link, Manner, Order, Rival, Start};
 use crate::screen::Screen;
@@ -16,6 +18,7 @@ pub(super) struct Town {
     pub trimmed: Position,
     pub time: Duration,
     pub history: HistoryId,
+    pub recoveries: Vec<Recovered>,
     /// Members that run no game.
     pub bystanders: usize,
     pub naming: Option<Naming>,
@@ -134,6 +137,10 @@ impl Link for Wire<'_> {
         Ok(Some(Input::Item(item)))
     }
 
+    fn recoveries(&self) -> Vec<Recovered> {
+        self.town.recoveries.clone()
+    }
+
     fn waits(&mut self) -> Result<Option<(Wait, String)>, GameError> {
         Ok(None)
     }
@@ -226,6 +233,7 @@ impl Town {
             trimmed,
             time,
             history,
+            recoveries: Vec::new(),
             bystanders: 0,
             naming: None,
             ledger: LedgerVersion::NEWEST,
@@ -323,10 +331,18 @@ impl Town {
 
     /// The owner gives up all events after a position, and the world's time goes back to that.
     pub fn recover(&mut self, stands: Position) {
+        let last = stands.0.checked_sub(1).map(|it| self.log[it as usize].time);
+        self.recover_at(stands, last.unwrap_or_default());
+    }
+
+    /// The same, with the time that passed after that position up to this.
+    pub fn recover_at(&mut self, stands: Position, time: Duration) {
         self.log.truncate(stands.0 as usize);
         self.sealed.retain(|it| it.0.position <= stands);
-        (self.history.0, self.time) =
-            (self.history.0 + 1, self.log.last().map(|it| it.time).unwrap_or_default());
+        (self.history.0, self.time) = (self.history.0 + 1, time);
+        let time_ms = Some(crate::millis(time));
+        self.recoveries.retain(|it| (it.position, it.time_ms) < (stands, time_ms));
+        self.recoveries.push(Recovered { history: self.history, position: stands, time_ms });
         self.wire.clear();
         self.peers.iter_mut().for_each(|it| it.own.has_lost_events = true);
     }

@@ -215,7 +215,11 @@ fn the_owner_signs_only_what_it_has_asked_for() {
     world.set_module([1; 32]);
     let terms = Terms { serial: 1, module: ModuleId::of(module).0, base: None };
     let sign = |named: &World, terms, rescue| {
-        Mandate::sign((&OWNER, Some(&world)), &draft(named, terms), (module, rescue))
+        Mandate::sign(
+            (&OWNER, Some(&world)),
+            &draft(named, terms, Some(HistoryId(7))),
+            (module, rescue),
+        )
     };
     let signed = Mandate::of_signed(&sign(&world, terms, false).unwrap()).unwrap();
     assert!(matches!(&signed.0, Authority::Signed(it) if it.terms(&world) == Some(terms)));

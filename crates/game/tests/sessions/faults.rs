@@ -183,6 +183,9 @@ fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
         [(ann.account(), vec![2]), (bob.account(), vec![1, 3])].into()
     );
     assert_eq!(ann.game.state(), bob.game.state());
+    let recoveries = ann.node().recoveries();
+    assert!(matches!(recoveries[..], [only] if only.time_ms > Some(0)), "{recoveries:?}");
+    assert_eq!(bob.node().recoveries(), recoveries);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The place of a position in this peer's log, and the one check that every reader's place must pass.
 
-use murmuration_core::Offer;
+use murmuration_core::{Offer, Recovered};
 
 use crate::node::State;
 use crate::stream::bookmark::{
@@ -24,6 +24,12 @@ impl Node {
     pub fn place(&self) -> Bookmark {
         let (position, checksum) = self.state.feed.borrow().last();
         self.state.own_place(position, checksum)
+    }
+
+    /// The recoveries of the history that stands, with each that comes before anything that a stream has handed out.
+    #[doc(hidden)]
+    pub fn recoveries(&self) -> Vec<Recovered> {
+        lock(&self.state.judge).histories.recovered(self.world().round_ms)
     }
 
     /// Refuses at once a place that a recovery is known to have given up. [`Node::verify`] checks more.

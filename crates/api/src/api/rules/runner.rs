@@ -197,6 +197,7 @@ impl Runner {
             position: view.position().0,
             hash: None,
             rescued_at: view.rescued_at().0,
+            recoveries: Vec::new(),
             entries: view.state().store().len() as u64,
             bytes: view.state().store().bytes(),
             failures,
