@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Makes worlds with an old daemon, and goes on with a new one on the same folders, and the other way round.
+The `mixed` cases run both in one world, and are part of `scripts/check`.
 
     unshare --map-root-user --net --pid --fork --kill-child sh -c 'ip link set lo up; audit/upgrade.py OLD NEW [CASE...]'
 """
@@ -10,6 +11,7 @@ import http.client
 import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -21,7 +23,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 OLD, NEW = sys.argv[1:3]
-PATIENCE_S = 60
+PATIENCE_S = 120
 
 
 def cli(binary, *words):
@@ -149,16 +151,16 @@ class World:
             except AssertionError as error:
                 raise AssertionError(f"{error}: {peer.outcome(0)}") from None
 
-    def load(self, seconds, then=lambda: None, size=8000):
+    def load(self, seconds, then=lambda: None, size=8000, callers=36, pause=0):
         """Publishes at all peers, and calls `then` while that goes on. A megabyte makes a checkpoint."""
         ended = threading.Event()
 
         def publish(peer):
             while not ended.is_set():
                 number = next(self.keys)
-                ended.wait(0 if peer.publish(f"k{number}", size if number % 2 else 60) else 0.3)
+                ended.wait(pause if peer.publish(f"k{number}", size if number % 2 else 60) else 0.3)
 
-        peers = self.running * (36 // len(self.running))
+        peers = self.running * (callers // len(self.running))
         threads = [threading.Thread(target=publish, args=[it]) for it in peers]
         [it.start() for it in threads]
         try:
@@ -296,26 +298,137 @@ def two_return(before, after):
     return case
 
 
+def ledger_of(binary):
+    return int(re.search(r"ledger version (\d+)", cli(binary, "--version"))[1])
+
+
+def update(w, peer, *flags, kill=False, binary=NEW):
+    """Starts one peer again while the rest run. If it has left, it stays away until the roster has forgotten it."""
+    w.stop(kill, [peer])
+    if not kill:
+        other, later = w.running[0], w.running[0].status()["round"] + 64
+        until("it is forgotten", lambda: other.status()["round"] > later)
+    peer.start(binary, *flags)
+    w.accepts()
+
+
+def in_turn(w, *stages):
+    """Takes each stage under load, and checks all streams and receipts after it. Only the last may move the ledger on."""
+    for stage in stages:
+        assert {it.status()["ledger_version"] for it in w.running} == {ledger_of(OLD)}
+        w.load(1, stage, size=600, callers=8, pause=0.02)
+        w.check()
+
+
+def moves_on(peers):
+    until("the ledger moves on", lambda: {it.status().get("ledger_version") for it in peers} == {ledger_of(NEW)})
+
+
+def is_too_old(peer):
+    said = peer.outcome(0) if peer.process.wait(PATIENCE_S) else "exit 0"
+    assert "update" in said.lower() and "damaged" not in said, said
+
+
 def mixed(w):
-    """One of three is upgraded alone, and later goes back alone. Newcomers of each version knock at the other."""
-    first = w.found(OLD, 3)
-    w.load(4)
-    w.save()
-    a, b, c = w.peers
-    w.note("a new newcomer at old peers: " + Peer(w).start(NEW, join=[first]).outcome(10))
-    w.stop(True, [c, w.peers.pop()])
-    w.note("a new member among old ones: " + c.start(NEW).outcome(10) + " / " + c.said())
-    assert a.publish("mixed-1") and not c.publish("mixed-2")
-    w.stop(True)
-    shutil.rmtree(w.folder / "p4")
-    [it.start(NEW) for it in w.peers]
+    """Three voters and two followers update one at a time. Peers of each release leave and come back, and one stays old."""
+    a = w.found(OLD, 3, "--presence")
+    b, c = w.peers[1:]
+    old = Peer(w).start(OLD, "--follow-only", join=[a])
+    w.accepts()
+
+    def first():
+        update(w, c)
+        Peer(w).start(NEW, "--follow-only", join=[a])
+        w.accepts()
+
+    def second():
+        update(w, b, kill=True)
+        update(w, c)
+        update(w, old, "--follow-only", binary=OLD)
+
+    def last():
+        w.stop(True, [a])
+        a.start(NEW)
+        moves_on([it for it in w.peers if it is not old])
+        if ledger_of(OLD) < ledger_of(NEW):
+            is_too_old(old)
+            is_too_old(old.start(OLD, "--follow-only"))
+            is_too_old(Peer(w).start(OLD, "--follow-only", join=[a]))
+            w.peers.pop()
+        update(w, old, "--follow-only", kill=True)
+        update(w, c)
+
+    in_turn(w, first, second, last)
+    Peer(w).start(NEW, "--follow-only", "--trust", w.first, join=[a, b, c])
     w.check()
-    w.stop(True, [c])
-    w.note("an old member among new ones: " + c.start(OLD).outcome(10) + " / " + c.said())
-    w.note("an old newcomer at new peers: " + Peer(w).start(OLD, join=[first]).outcome(10))
-    w.stop(True)
-    shutil.rmtree(w.peers.pop().dir)
-    w.go_on(NEW)
+    w.note(f"{len(w.story)} positions, {len(w.receipts)} receipts")
+
+
+def mixed_host(is_host_first):
+    """Only the host votes. It updates before its two guests, or after one of them."""
+
+    def case(w):
+        host = Peer(w)
+        cli(OLD, "world", "new", "--out", w.file, "--voters", cli(OLD, "id", "--data", host.dir))
+        host.start(OLD, "--found")
+        w.accepts()
+        early, late = [Peer(w).start(OLD, join=[host]) for _ in range(2)]
+        w.accepts()
+        stages = [lambda: update(w, host, kill=True), lambda: update(w, early)]
+        in_turn(w, *stages[:: 1 if is_host_first else -1], lambda: (update(w, late, kill=True), moves_on(w.peers)))
+        w.load(2, size=600, callers=8, pause=0.02)
+        w.check()
+
+    return case
+
+
+RULES = """import { Game } from "murmuration-peer";
+export default class Dice extends Game {
+  static moves = { play: [] };
+  static topics = ["a", "b", "c", "d", "e"];
+  seen = [];
+  play(ctx) { ctx.draw("drawn"); ctx.after(300, "rung"); }
+  drawn(ctx) { this.seen.push(ctx.roll(6)); }
+  rung(ctx) { this.seen.push(ctx.now); }
+}
+"""
+
+
+def mixed_game(w):
+    """Both releases compute one state. Rules that the new one has built are activated only once the old has gone."""
+    source, moves = w.folder / "rules.js", itertools.count(1)
+    source.write_text(RULES)
+    old, new = [w.folder / f"{it}.wasm" for it in ("old", "new")]
+    [cli(binary, "game", "build", source, "--out", out) for binary, out in [(OLD, old), (NEW, new)]]
+    a = w.found(OLD, 2, "--game", old)
+    activation = ["game", "activate", new, "--data", w.peers[1].dir, "--owner-key", f"{w.file}.owner-key"]
+    activation += ["--accept", "fewer-steps"]
+
+    def agree():
+        for peer in w.peers:
+            made = next(moves)
+            key = {"Idempotency-Key": f"move{made}"}
+            until("a move is taken", lambda: peer.ask("POST", "/v1/moves", '["play"]', key)[1].get("ok"))
+
+        def states():
+            found = [it.ask("GET", "/v1/state?path=seen")[1] for it in w.peers]
+            is_over = all(len(it.get("value", ())) == 2 * made for it in found)
+            return is_over and len({it["position"] for it in found}) == 1 and found
+
+        first, second = until("all draws and timers are over", states)
+        assert (first["hash"], first["value"]) == (second["hash"], second["value"]), (first, second)
+
+    agree()
+    update(w, w.peers[1], kill=True)
+    agree()
+    if ledger_of(OLD) < ledger_of(NEW):
+        refused = subprocess.run([NEW, *map(str, activation)], capture_output=True, text=True)
+        assert refused.returncode and "needs ledger version" in refused.stderr, refused
+    update(w, a, kill=True)
+    moves_on(w.peers)
+    agree()
+    cli(NEW, *activation)
+    agree()
 
 
 def downgrade(founder, count, is_trusted=False, seconds=8, insists=True):
@@ -367,6 +480,9 @@ CASES = {
     "trusted_anew": trusted(True, NEW),
     "recovered": recovered,
     "mixed": mixed,
+    "mixed_host_first": mixed_host(True),
+    "mixed_guest_first": mixed_host(False),
+    "mixed_game": mixed_game,
     "two_stay_old": two_return(OLD, OLD),
     "two_stay_new": two_return(NEW, NEW),
     "two_upgraded": two_return(OLD, NEW),

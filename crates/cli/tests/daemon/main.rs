@@ -26,6 +26,7 @@ mod load;
 mod members;
 mod migrations;
 mod old_folders;
+mod old_worlds;
 mod openapi;
 mod operating;
 mod origins;

@@ -36,7 +36,7 @@ pub fn stored(format: impl std::fmt::Display) -> World {
 }
 
 /// Checks that a peer serves all that the old release did, and returns how many positions that is.
-fn assert_same_stream(world: &World, peer: &Peer) -> u64 {
+pub fn assert_same_stream(world: &World, peer: &Peer) -> u64 {
     let text = fs::read_to_string(world.path("stream.jsonl")).unwrap();
     let old = Vec::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
     let new =
