@@ -138,9 +138,9 @@ fn known_issue_the_status_is_ready_while_the_game_waits_for_its_program_to_take_
             scope.spawn(|| api.publish_all(&vec![br#"["count"]"#.to_vec(); 1000]));
         }
     });
-    let is_true = |game: &Value| game["state"] != "ready" || game["position"] == 12_000;
-    let tells = api.sees_within(100, || is_true(&api.status()["game"]));
-    assert!(tells, "it calls a game ready that stands still");
+    assert!(!api.sees_within(60, || api.status()["game"]["position"] == 12_000), "it has room");
+    let is_ready = api.sees_within(100, || api.status()["game"]["state"] == "ready");
+    assert!(!is_ready, "it calls a game ready that stands still");
 }
 
 /// The API comes and goes, and so do the program's session and its peer. The daemon beside it is the witness.

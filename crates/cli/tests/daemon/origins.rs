@@ -328,7 +328,7 @@ fn known_issue_a_game_waits_for_a_lost_snapshot_although_its_peer_has_every_even
     eventually("it has looked", || {
         matches!(game()["state"].as_str(), Some("gap" | "ready")).then_some(())
     });
-    let goes_on = host.sees_within(100, || game()["state"] != "gap");
+    let goes_on = host.sees_within(100, || game()["position"].as_u64() > Some(0));
     assert!(goes_on, "it waits for a snapshot that nobody has");
 }
 
