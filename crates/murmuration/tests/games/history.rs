@@ -287,3 +287,16 @@ fn an_exporters_log_keeps_all_that_follows_its_own_snapshot_although_the_world_h
     until(|| bob.status().position > start);
     assert!(bob.stats().log.retained_after <= own);
 }
+
+/// A leaver does not know what the others hold.
+#[test]
+#[should_panic(expected = "it has left with no word")]
+fn known_issue_a_host_that_quits_with_the_only_state_says_so_although_nobody_is_fetching() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    publish(&ann, &["a move"]);
+    ann.put_snapshot(ann.place(), "the state").wait().unwrap();
+    until(|| ann.status().sealed_snapshot.is_some());
+    let _server = game.enter("bob", Some(&ann));
+    assert!(answer(ann.leave()).is_err(), "it has left with no word");
+}
