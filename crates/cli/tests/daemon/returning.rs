@@ -15,7 +15,7 @@ fn age(host: &Peer) {
     let (position, round) = (number("position"), number("round"));
     eventually("its last checkpoint is old enough", || {
         let sealed = host.status()["sealed_snapshot"]["position"].as_u64()?;
-        (sealed + 10_000 > position && number("round") > round + 70).then_some(())
+        (sealed + 1000 > position && number("round") > round + 70).then_some(())
     });
     eventually("it is alone", || (number("members") == 1).then_some(()));
 }
@@ -32,7 +32,9 @@ fn a_player_that_is_killed_while_it_leaps_and_returns_has_each_turn_once_and_eve
     };
     let host = start("host", "host --game market.wasm --round-ms 25 --voters host").playing();
     let join = format!("join {}", world.succeeds("status --data host --ticket"));
-    for visit in 0..2 {
+    let has_leapt = || world.path("player/log/past").exists();
+    // On a busy machine a replay can overtake the answers that a leap needs.
+    for visit in (0..5).take_while(|&it| it < 2 || !has_leapt()) {
         age(&host);
         let key = format!("visit {visit}");
         for _ in 0..3 {
@@ -58,5 +60,5 @@ fn a_player_that_is_killed_while_it_leaps_and_returns_has_each_turn_once_and_eve
         player.process.signal("TERM");
         player.process.wait();
     }
-    assert!(world.path("player/log/past").exists(), "it has never leapt");
+    assert!(has_leapt(), "it has never leapt");
 }

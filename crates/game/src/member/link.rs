@@ -51,6 +51,9 @@ pub(super) struct Member {
     needs_all_news: bool,
     /// When to look how far behind it has opened, until it has done so with its peer live.
     shortcut_at: Option<Instant>,
+    /// The search for the snapshot that it is far behind. If that has failed, it looks again only once its peer is live.
+    far_snapshot: Option<Pending<Result<Option<Snapshot>, Stopped>>>,
+    has_missed_shortcut: bool,
     source: Source,
     lookout: Lookout,
     states: BoxStream<'static, (Phase, Cause)>,
@@ -122,6 +125,8 @@ impl Member {
             has_played,
             needs_all_news: opening.after.is_some(),
             shortcut_at: opening.after.is_none().then(Instant::now),
+            far_snapshot: None,
+            has_missed_shortcut: false,
             source: Source::Searching(search(node.clone(), Start::Newest, has_played).boxed()),
             lookout: Lookout::default(),
             states: states_of(&node),
@@ -168,16 +173,25 @@ impl Member {
         self.goal.iter_mut().flatten().for_each(|it| *it = reached_by(&self.node));
     }
 
-    /// A lost gap up to the world's newest snapshot, if the game has opened far behind that.
-    fn shortcut(&mut self) -> Option<Item> {
-        let Source::Stream(stream) = &self.source else { return None };
-        let is_live = matches!(self.goal, Ok(Some(_)));
-        self.shortcut_at.filter(|it| is_live || *it <= Instant::now())?;
-        self.shortcut_at = (!is_live).then(|| Instant::now() + TICK);
-        let (after, through) = (stream.position(), self.node.status().sealed_snapshot?.position);
-        let delivery = Delivery::Gap(Gap::Lost { after, through });
-        let item = Item { delivery, time: stream.time(), place: stream.bookmark() };
-        (through.since(after) > FAR_BEHIND).then_some(item)
+    /// A lost gap up to the world's newest snapshot, if the game has opened far behind that and the peer gets it. If
+    /// nobody has that snapshot, as after a restore, the log is the only way on.
+    fn shortcut(&mut self, cx: &mut Context<'_>) -> Poll<Option<Item>> {
+        let Source::Stream(stream) = &self.source else { return Poll::Ready(None) };
+        let (after, is_live) = (stream.position(), matches!(self.goal, Ok(Some(_))));
+        let is_due = |it| is_live || (it <= Instant::now() && !self.has_missed_shortcut);
+        if self.far_snapshot.is_none() && self.shortcut_at.is_some_and(is_due) {
+            self.shortcut_at = (!is_live).then(|| Instant::now() + TICK);
+            let sealed = self.node.status().sealed_snapshot.map(|it| it.position);
+            let far = sealed.filter(|it| it.since(after) > FAR_BEHIND);
+            self.far_snapshot = far.map(|it| self.node.read_snapshot(it));
+        }
+        let Some(search) = &mut self.far_snapshot else { return Poll::Ready(None) };
+        let found = std::task::ready!(search.poll_unpin(cx)).unwrap_or_default();
+        (self.far_snapshot, self.has_missed_shortcut) = (None, found.is_none());
+        Poll::Ready(found.map(|it| {
+            let delivery = Delivery::Gap(Gap::Lost { after, through: it.position });
+            Item { delivery, time: stream.time(), place: stream.bookmark() }
+        }))
     }
 
     /// Takes the peer's word that what was read does not stand, or that it has stopped.
@@ -251,6 +265,7 @@ impl Link for Member {
 
     fn restart(&mut self, start: Start) {
         self.shortcut_at.take_if(|_| !matches!(start, Start::AtLeast(_)));
+        self.far_snapshot = None;
         let pause = match (&self.source, start) {
             (Source::Repairing(_), _) => return,
             (_, Start::After(place)) => return self.subscribe(place),
@@ -270,11 +285,13 @@ impl Link for Member {
     }
 
     fn read(&mut self) -> Result<Option<Input>, GameError> {
-        if let Some(gap) = self.shortcut() {
-            return Ok(Some(Input::Item(gap)));
-        }
         let waker = self.waker.clone();
         let cx = &mut Context::from_waker(&waker);
+        match self.shortcut(cx) {
+            Poll::Ready(Some(gap)) => return Ok(Some(Input::Item(gap))),
+            Poll::Pending if self.trouble.is_none() => return Ok(None),
+            _ => {}
+        }
         let polled = match &mut self.source {
             _ if self.trouble.is_some() => {
                 Poll::Ready(Err(self.trouble.take().expect("it was just seen")))
