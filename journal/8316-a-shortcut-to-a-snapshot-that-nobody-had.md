@@ -8,7 +8,7 @@
 
 **Fix.** It first has the peer fetch the snapshot, and makes up the gap only once that has come. If the search fails it replays, and looks once more when its peer is live.
 
-**Test.** `a_game_that_opens_far_behind_a_snapshot_that_nobody_has_replays_its_log`.
+**Test.** `a_game_does_not_wait_for_a_lost_snapshot_if_its_peer_has_every_event`, which was an expected failure.
 
 **Cost.** Such a game says that it waits for a `gap` only after the download. If the holders are out of reach just then, it replays all.
 

@@ -303,10 +303,8 @@ fn known_issue_a_refused_activation_ends_a_voters_no_game_for_good() {
     assert!(is_agreed, "no snapshot is agreed any more");
 }
 
-/// It makes up a gap wherever the agreed snapshot is 50,000 events ahead (journal 8702).
 #[test]
-#[should_panic(expected = "it waits for a snapshot that nobody has")]
-fn known_issue_a_game_waits_for_a_lost_snapshot_although_its_peer_has_every_event() {
+fn a_game_does_not_wait_for_a_lost_snapshot_if_its_peer_has_every_event() {
     let world = World::with_market("--friends");
     let host = world.found("host").playing();
     std::thread::scope(|scope| {

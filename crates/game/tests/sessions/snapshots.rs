@@ -90,24 +90,3 @@ fn a_session_that_holds_its_news_has_the_log_kept_until_one_opens_that_does_not(
     let _next: Player = Player::new(node);
     until_noted(false);
 }
-
-#[test]
-fn a_game_that_opens_far_behind_a_snapshot_that_nobody_has_replays_its_log() {
-    let world = World::busy();
-    let mut ann: Player = world.start("ann", None);
-    ann.pay([7]);
-    let sealed = |it: &Player| it.node().status().sealed_snapshot.map_or(0, |it| it.position.0);
-    while sealed(&ann) <= 51_000 {
-        let calls = Vec::from_iter((0..1000).map(|_| ann.node().publish("no move")));
-        calls.into_iter().for_each(|it| drop(it.wait()));
-        let position = ann.node().status().position;
-        until!(ann => ann.game.position() >= position);
-    }
-    ann.crash();
-    for folder in ["ann/snapshots", "ann/log/snapshots"] {
-        _ = fs::remove_dir_all(world.dir.path().join(folder));
-    }
-    let mut ann: Player = world.start("ann", None);
-    until!(ann => ann.game.is_ready());
-    assert_eq!(ann.game.state().payments(), 1);
-}
