@@ -22,6 +22,7 @@ Entries are records, and are not rewritten when the code moves on, so this index
 | A peer that is far behind starts at the newest snapshot, whose hash is in the order. | [103](103-sealed-snapshots.md), [5600](5600-leaping-to-a-snapshot.md) |
 | Only the owner can restart a world that has lost its quorum, and every reader is told what that gave up. | [97](97-recovery.md), [102](102-histories.md) |
 | The ledger has versions, so a world is upgraded while it runs. | [1280](1280-versions-of-the-ledger.md) |
+| What a release has computed stays fixed, and new rules go by the ledger's version or the module's ABI. | [8000](8000-rules-that-changed-under-one-number.md), [8100](8100-abi-2-and-ledger-4.md) |
 | Idempotency keys are in the order, so they outlast a disk. | [94](94-keys.md) |
 | A reader resumes by one opaque bookmark. | [1024](1024-one-opaque-place.md) |
 | Light clients go through gateways, and check signed heads. | [1340](1340-clients-and-gateways.md), [1361](1361-signed-heads.md) |
@@ -930,3 +931,111 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [7203](7203-no-cliff.md) No cliff: what was required, and what was measured
 - [7701](7701-two-changes-that-failed-fault-tests.md) Signing first waits for twelve rounds, and hubs have their probation again
 - [7802](7802-the-last-outside-check.md) The last outside check: nothing lost, and newcomers that liars stop
+- [8000](8000-rules-that-changed-under-one-number.md) Shared rules changed under a released version number
+- [8001](8001-pinning-the-last-release.md) The gate pins what the last release computed
+- [8002](8002-a-late-tender-had-no-gap.md) A late tender had no gap, and a guest never gave up on tenders
+- [8003](8003-a-returned-friend-could-not-take-over.md) A friend who had just come back could not take over
+- [8004](8004-answers-ahead-of-the-log.md) A status and a ban's answer were ahead of the log
+- [8005](8005-an-epoch-two-terms-too-long.md) One early end made a sampled council sit two terms longer
+- [8100](8100-abi-2-and-ledger-4.md) The game layer's rules go by the module's ABI
+- [8101](8101-what-a-patch-loses.md) One check of what a patch loses
+- [8102](8102-a-migration-that-fills-nothing.md) A migration that returned its state emptied the game
+- [8103](8103-an-array-that-becomes-a-table.md) A migration found an object in place of its array
+- [8104](8104-a-deleted-field-came-back.md) Any patch brought back a deleted field
+- [8105](8105-inner-fields-in-rust.md) A patch in Rust dropped the fields of inner structs and rows
+- [8106](8106-a-state-that-no-rule-can-load.md) A patch left a state that no rule could load
+- [8107](8107-fewer-steps-lost-timers.md) Rebuilt rules had fewer steps, and lost a timer
+- [8108](8108-a-field-hid-a-getter.md) A kept field hid a patch's getter
+- [8109](8109-a-skipped-migration.md) A changed migration was skipped without a word
+- [8110](8110-the-owners-key-was-sent.md) `game activate` sent the owner's secret key
+- [8111](8111-a-patch-in-some-topics.md) A patch was reported as taken although a topic had refused it
+- [8112](8112-control-codes-in-errors.md) An error printed a player's control codes
+- [8200](8200-a-line-break-forges-news.md) A line break in a move forges news
+- [8201](8201-a-forgotten-outcome-claims-a-turn.md) A forgotten outcome claims a turn
+- [8202](8202-a-replay-without-timestamps.md) A replay loses the draws of joins
+- [8203](8203-a-replay-deletes-rows-that-exist.md) A replay deletes rows that still exist
+- [8204](8204-resumed-news-omits-a-change.md) Resumed news omits a change
+- [8205](8205-a-move-in-another-topic.md) A program's API moves in another topic than it shows
+- [8206](8206-a-row-with-an-empty-name.md) The path of a row with an empty name gives its table
+- [8207](8207-a-first-move-on-a-new-device.md) A stored move on a new device is never sent
+- [8208](8208-a-bid-that-is-put-off.md) A sealed bid that is put off is lost
+- [8209](8209-outcomes-lost-to-an-exception.md) A game that throws loses its outcomes
+- [8210](8210-a-busy-page-forgets-outcomes.md) A page that keeps moving forgets its outcomes
+- [8211](8211-a-refused-move-is-applied.md) A move that fails as `Refused` is applied
+- [8212](8212-the-first-topics-two-outboxes.md) A move overtakes earlier ones in the first topic
+- [8213](8213-settled-before-its-turn.md) An outcome names a position before its move
+- [8214](8214-a-daemon-takes-a-programs-outcomes.md) A daemon takes a program's outcomes
+- [8215](8215-csharp-spreads-an-array.md) C# takes the brackets off an array
+- [8216](8216-a-table-that-is-taken-early.md) A table that is taken early stays empty
+- [8217](8217-a-late-retry-makes-a-second-event.md) A late retry makes a second event
+- [8218](8218-one-name-hides-the-state.md) One name hides other parts of the state
+- [8219](8219-an-old-bid-after-a-recovery.md) After a recovery, an old bid replaces a new one
+- [8220](8220-moves-lost-with-no-pagehide.md) A busy page loses its last moves at a link
+- [8221](8221-numbers-in-godot-and-mono.md) Godot and Mono change a game's numbers
+- [8222](8222-rules-of-version-zero.md) Rules of version 0 look as if they had not loaded
+- [8223](8223-a-pages-retry-after-a-restored-host.md) A page's late retry doubles after its host was restored
+- [8224](8224-a-replay-needs-the-lost-module.md) A replay from a rescue's base needs the lost module
+- [8300](8300-a-programs-snapshot-in-a-modules-world.md) A program's own snapshot stopped every game of a world with a module
+- [8301](8301-damage-that-deleted-sound-history.md) One damaged byte deleted sound history, which was never fetched again
+- [8302](8302-an-archive-that-leapt.md) An archive that returned in time leapt, and lost events
+- [8303](8303-a-stretch-with-no-end.md) A peer had every event of a stretch, and could pass on none
+- [8304](8304-an-archive-that-stopped-reading.md) An archive stopped at a read error, and missed the modules of late history
+- [8305](8305-folders-whose-names-were-not-synced.md) A power cut could take `log/past`
+- [8306](8306-a-backup-of-a-running-host.md) A backup of a running host restored to a game that never loaded
+- [8307](8307-a-restore-that-the-manual-got-wrong.md) A lone host's backup, restored as the manual said, stayed halted
+- [8308](8308-a-host-that-left-with-the-only-state.md) A host that quit took the only state with it
+- [8309](8309-history-dropped-under-its-reader.md) Fetched history was dropped before its reader had read it
+- [8310](8310-a-reader-in-a-halted-world.md) In a halted world, a reader of skipped history got neither events nor a gap
+- [8311](8311-a-program-that-trimmed-an-archive.md) A program that opened an archive's directory dropped its history
+- [8312](8312-a-check-that-passed-over-fetched-history.md) `log verify` passed damaged history
+- [8313](8313-hold-did-not-keep-the-log.md) An exporter's `hold` did not keep the log
+- [8314](8314-two-searches-that-starved-each-other.md) Two searches for history at once got nothing
+- [8315](8315-history-behind-1024-checkpoints.md) One missing checkpoint hid all history before the last 1,024
+- [8316](8316-a-shortcut-to-a-snapshot-that-nobody-had.md) A game took a shortcut to a snapshot that nobody had
+- [8400](8400-rules-in-another-floating-point-mode.md) Rules ran in the program's floating-point mode
+- [8401](8401-frames-wider-than-their-slots.md) One deep move stopped a game in Rust for good
+- [8402](8402-rules-without-signals.md) A failing move killed a program that had a crash reporter
+- [8403](8403-sigpipe-in-a-c-program.md) A client that hung up killed a game in C
+- [8404](8404-rules-on-a-small-stack.md) A prediction overran its thread's stack
+- [8405](8405-a-fork-during-a-compilation.md) A process that was forked during a compilation never ran rules
+- [8406](8406-native-signal-handlers-in-python.md) A Python session removed the signal handlers of native code
+- [8407](8407-a-cache-that-others-can-write.md) The cache of compiled code trusted whoever could write it
+- [8408](8408-the-same-files-built-by-another-release.md) The tutorial's host could not start after an update
+- [8409](8409-a-module-written-at-each-start.md) On a full disk, a host that passed its game could not lower its retention
+- [8410](8410-three-builders.md) Python's `build_game` overwrote a source
+- [8411](8411-an-error-in-an-async-helper.md) An error in an `async` helper was lost
+- [8412](8412-an-enums-reverse-entries.md) A string enum's member got another member's name
+- [8413](8413-namespaces-built-wrongly.md) A namespace's variable was built into two
+- [8414](8414-a-move-with-a-hooks-name.md) A move named `left` also ran when its player quit
+- [8415](8415-initial-values-computed-twice.md) The fields' initial values were computed twice
+- [8416](8416-helpers-in-a-front-end.md) Helper methods that worked in a rule threw in a front end
+- [8417](8417-a-getter-in-the-state.md) A getter in a stored object became a constant
+- [8418](8418-smaller-faults-of-the-builder.md) Smaller faults of the builder
+- [8419](8419-generated-rules-against-node.md) Generated rules against TypeScript's compiler and Node.js
+- [8420](8420-spectators-and-the-reserve.md) Spectators took the memory that is reserved for the game
+- [8421](8421-an-account-named-like-a-key.md) An account that was named like a key moved as that player
+- [8422](8422-pings-silenced-heartbeats.md) A WebSocket that sent pings got no heartbeats
+- [8423](8423-polls-after-main.md) In C, a poll after `main` now works
+- [8424](8424-smaller-slips-of-the-tools.md) Smaller slips of the tools
+- [8500](8500-a-rescue-threw-the-stored-game-away.md) A rescue at a server threw the stored game away
+- [8501](8501-a-daemon-opened-at-an-old-snapshot.md) A restarted daemon opened at an old snapshot
+- [8502](8502-a-restart-missed-its-reveal.md) A restarted peer missed its reveal
+- [8503](8503-a-rescue-dropped-settled-moves.md) A rescue dropped settled moves
+- [8504](8504-a-rescue-repeated-a-move.md) A rescue applied one move over HTTP several times
+- [8505](8505-a-wait-for-a-replaced-module.md) A returning player waited for a module that had been replaced
+- [8506](8506-a-full-state-could-not-be-emptied.md) A full state refused the rules that would empty it
+- [8507](8507-a-showdown-among-many-topics.md) Among many topics, a showdown could not close
+- [8508](8508-a-page-missed-desyncs-after-a-rescue.md) A page that a rescue had cured missed every later desync
+- [8509](8509-a-page-never-got-past-the-upgrade.md) A page of any topic but the first never got past an upgrade
+- [8510](8510-caught-up-was-a-bare-position.md) "Caught up" was a bare position
+- [8511](8511-a-page-that-waited-for-a-module.md) A page that waited for a module gave two false answers
+- [8512](8512-a-rescue-and-two-devices.md) A rescue doubled or dropped the moves of a key with two devices
+- [8600](8600-a-recovery-names-its-time.md) A recovery names its time
+- [8601](8601-timers-that-missed-a-recovery.md) Timers missed a recovery
+- [8602](8602-the-owners-discarded-words.md) Any player could publish the owner's discarded words again
+- [8700](8700-four-ways-to-halt-a-world.md) Four ways to halt a world, which stay open
+- [8701](8701-wrong-answers-that-stay-open.md) Wrong answers that stay open
+- [8702](8702-games-and-clients-that-wait-for-good.md) Games and clients that wait for good, which stay open
+- [8703](8703-a-game-at-its-limits.md) What stays open in a game at its limits
+- [8704](8704-sentences-that-were-false.md) Two false sentences, and an example that crashed
+- [8705](8705-benchmarks-and-their-commits.md) The benchmarks, with their commits
