@@ -370,3 +370,19 @@ fn known_issue_a_former_host_that_has_lost_its_log_ignores_its_successor() {
     assert_eq!(forgeries(false), 0);
     assert_eq!(forgeries(true), 0, "it takes true proofs for forgeries");
 }
+
+/// Nothing on its old disk says that the vote has moved (journal 6400).
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_a_former_host_with_an_old_disk_goes_on_alone_if_no_member_reaches_it() {
+    let mut village = hosted(&[0], 3);
+    let backup = village.houses[0].disk.clone();
+    name(&mut village, 0, &[1]).unwrap();
+    village.run(30.0);
+    assert!(seats(&mut village, 2) == [1] && village.accepts(2, "after the handover"));
+    village.swap_disk(0, backup);
+    village.isolate(&[0]);
+    village.start(0, 2);
+    village.run(90.0);
+    assert!(!village.accepts(0, "alone"), "two worlds go on");
+}

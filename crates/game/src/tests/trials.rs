@@ -324,3 +324,39 @@ fn a_random_patch_of_a_random_state_is_refused_or_keeps_every_value() {
     }
     assert!(outcomes.iter().all(|it| *it > 30), "{outcomes:?}");
 }
+
+/// A module of ABI 1 has no hash of its migration, and nor has one in Rust (journal 8109).
+#[test]
+#[should_panic(expected = "the changed migration is skipped")]
+fn known_issue_after_abi_1_a_changed_migration_is_skipped_without_a_word() {
+    let mut town = played(&of_abi_1(&migrating("super.migrate(ctx, old);")));
+    let outcome = town.activate(0, &migrating("super.migrate(ctx, old); this.total *= 2;"), false);
+    let is_skipped = outcome == Outcome::Taken && town.read(0, &["total"]) == 11;
+    assert!(!is_skipped, "the changed migration is skipped");
+}
+
+/// The parser of a rule's effects refuses that key at any depth (journal 8218).
+#[test]
+#[should_panic(expected = "the rule has failed")]
+fn known_issue_a_rule_cannot_tell_of_an_object_with_one_name() {
+    let told = |name: &str| {
+        let act = format!("ctx.tell({{ '{name}': 1 }}); this.count++;");
+        played(&acting("count = 0", &act)).read(0, &["count"])
+    };
+    assert_eq!(told("axe"), 1);
+    assert_eq!(told("$serde_json::private::RawValue"), 1, "the rule has failed");
+}
+
+/// TypeScript's own output reads the constant from the namespace each time (journal 8413).
+#[test]
+#[should_panic(expected = "the namespace has kept its old constant")]
+fn known_issue_a_namespace_does_not_see_its_constant_replaced_from_outside() {
+    let file = tempfile::Builder::new().suffix(".ts").tempfile().unwrap();
+    let source = r#"import { Game } from "murmuration-peer";
+        namespace Shop { export const price = 1; export function cost() { return price; } }
+        (Shop as any).price = 2;
+        export default class extends Game { static moves = { act: [] }; paid = 0; act() { this.paid = Shop.cost(); } }"#;
+    std::fs::write(&file, source).unwrap();
+    let town = played(&murmuration_script::build(file.path()).unwrap().into());
+    assert_eq!(town.read(0, &["paid"]), 2, "the namespace has kept its old constant");
+}
