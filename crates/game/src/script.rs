@@ -140,10 +140,7 @@ impl Replay {
             return;
         };
         *serial = terms.serial;
-        if let Some(base) = terms.base {
-            rescues.retain(|it| it.base.position < base.position);
-            rescues.push(Rescue { terms, base, position: event.position, has_failed: false });
-        }
+        Rescue::of(terms, event.position).into_iter().for_each(|it| it.join(rescues));
     }
 
     /// Where the earliest rescue that it has foreseen takes effect. It cannot go on from a later snapshot.

@@ -252,3 +252,58 @@ fn known_issue_a_page_of_a_topic_on_a_slow_line_cannot_enter_once_the_host_was_m
     assert!(visit(false));
     assert!(visit(true), "the page cannot enter");
 }
+
+#[test]
+fn a_page_of_one_topic_or_of_all_learns_when_a_recovery_was() {
+    for has_topic in [false, true] {
+        let mut page = Page::open(has_topic);
+        page.town.add_member();
+        (0..20).for_each(|_| _ = page.second());
+        let before_ms = page.time_ms;
+        page.town.houses[0].peer.time_recoveries();
+        page.town.recover();
+        (0..20).for_each(|_| _ = page.second());
+        let recoveries = page.town.players[0].client.recoveries();
+        assert_eq!(page.town.players[1].client.recoveries(), recoveries);
+        let [only] = recoveries[..] else { panic!("{recoveries:?}") };
+        let time_ms = only.time_ms.unwrap();
+        assert!((before_ms..page.time_ms).contains(&time_ms));
+        for (_, item) in &page.town.players[1].items {
+            let (is_kept, ms) =
+                (item.place.position <= only.position, item.time.as_millis() as u64);
+            let is_event = matches!(item.delivery, murmuration_client::Delivery::Event(_));
+            assert!(!is_event || if is_kept { ms <= time_ms } else { ms >= time_ms });
+        }
+    }
+}
+
+#[test]
+fn a_page_that_exports_from_the_beginning_foresees_a_rescue() {
+    for has_topic in [false, true] {
+        let mut page = Page::open(has_topic);
+        page.activate(&MODULES[usize::from(has_topic)], Some(150));
+        (0..3).for_each(|_| _ = page.second());
+        let (town, start) = (&mut page.town, Start::Snapshot(Position(0)));
+        _ = if has_topic { town.join_for_ore(start) } else { town.join(town.config(start)) };
+        town.players[2].reads = false;
+        let opening =
+            if has_topic { r#"{"topic": "ore", "after": "0"}"# } else { r#"{"after": "0"}"# };
+        let client = &town.players[2].client;
+        let mut game =
+            ClientSession::open(client, &identity(52), opening, None, [0; 32], Module::load)
+                .unwrap();
+        let mut news = String::new();
+        for _ in 0..60 {
+            town.run(0.5);
+            news += &game.call(&mut town.players[2].client, town.now, r#""update""#).unwrap();
+        }
+        assert!(news.contains(r#""is_ready":true"#) && !news.contains("desync"));
+        let (before, after) = news.split_once(r#""type":"patched""#).unwrap();
+        let moves = |it: &str| it.matches(r#""type":"move""#).count();
+        let is_event = |it: &&murmuration_client::Item| {
+            matches!(it.delivery, murmuration_client::Delivery::Event(_))
+        };
+        let events = town.players[1].items.iter().map(|it| &it.1).filter(is_event).count();
+        assert_eq!((moves(before), moves(after)), (150, events - 151));
+    }
+}

@@ -6,6 +6,7 @@
 #[cfg(feature = "member")]
 mod copies;
 mod feed;
+mod foresight;
 mod link;
 #[cfg(feature = "member")]
 mod patching;
@@ -23,6 +24,7 @@ use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
 use self::feed::{Feed, OTHER_HISTORY};
+use self::foresight::{Foresight, Scan};
 use self::stuck::Stuck;
 use crate::draws::Dealer;
 use crate::game::Game;
@@ -78,6 +80,7 @@ pub(crate) struct Engine {
     item: Option<Item>,
     /// The activations that take effect before their own positions, in order.
     rescues: Vec<Rescue>,
+    foresight: Foresight,
     /// The link's, as of the last input.
     recoveries: Vec<Recovered>,
     /// The module that it has been asking for since this time.
@@ -119,6 +122,8 @@ enum Mode {
     Playing,
     /// It computes a disputed state again, and tells the screen nothing.
     Mending(Dispute),
+    /// It reads ahead for rescues, and tells the screen nothing.
+    Foreseeing(Scan),
     Stuck(Stuck),
 }
 
@@ -139,6 +144,7 @@ impl Engine {
             shown: None,
             item: None,
             rescues: Vec::new(),
+            foresight: Foresight::default(),
             recoveries: Vec::new(),
             awaited: None,
             own_wait: None,

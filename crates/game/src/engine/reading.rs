@@ -24,9 +24,13 @@ const NO_MODULE: &str = "this world names no module of rules, so its owner must 
 impl Engine {
     /// Runs about one rule. Returns false if there was nothing to do.
     pub(super) fn step(&mut self, link: &mut dyn Link) -> Result<bool, GameError> {
+        if matches!(self.mode, Mode::Opening | Mode::Playing) && self.begin_foresight(link) {
+            return Ok(true);
+        }
         let stepped = match (&self.mode, &self.held) {
             (Mode::Loading(_), _) => return self.read(link),
             (Mode::Stuck(_), _) => return self.scan(link),
+            (Mode::Foreseeing(_), _) => return self.foresee(link),
             (_, Held::Origin(native)) => self.begin(native.clone()),
             (Mode::Opening, _) => self.open(link),
             _ => self.advance(link),
@@ -58,12 +62,14 @@ impl Engine {
 
     /// Takes the link's next input. An item that the game can use is left in `item`.
     pub(super) fn read(&mut self, link: &mut dyn Link) -> Result<bool, GameError> {
-        let Some(input) = link.read()? else { return Ok(false) };
+        let kept = self.foresight.items.pop_front().map(|it| Ok(Some(Input::Item(it))));
+        let Some(input) = kept.unwrap_or_else(|| link.read())? else { return Ok(false) };
         let has_overrun = self.hear_of_recoveries(link);
         match input {
             Input::Origin(place, bytes) => self.load(link, place, bytes)?,
             Input::GivenUp => self.go_back(link),
             Input::Item(_) if has_overrun => self.go_back(link),
+            Input::Item(item) if matches!(self.mode, Mode::Foreseeing(_)) => self.item = Some(item),
             Input::Item(Item { delivery: Delivery::Gap(Gap::Lost { through, .. }), .. }) => {
                 self.cross_gap(link, through)
             }
@@ -84,6 +90,7 @@ impl Engine {
     pub(super) fn restart(&mut self, link: &mut dyn Link, start: Start) {
         (self.mode, self.is_past_gap) = (Mode::Loading(None), matches!(start, Start::AtLeast(_)));
         self.notes.clear();
+        self.foresight.items.clear();
         (self.item, self.awaited) = (None, None);
         link.restart(start);
     }
@@ -93,7 +100,7 @@ impl Engine {
             Wait::Recovery,
             "the world has given up some moves, so this game is going back".into(),
         );
-        self.rescues.clear();
+        (self.rescues, self.foresight) = Default::default();
         self.shown = None;
         #[cfg(feature = "member")]
         self.send_whole_patch_again();
@@ -193,6 +200,8 @@ impl Engine {
     pub(super) fn open(&mut self, link: &mut dyn Link) -> Result<bool, Trouble> {
         let rescue = self.pending_rescue().filter(|it| it.base.position == self.place.position);
         let Held::Game(game) = &mut self.held else { unreachable!("the caller has looked") };
+        // A game that was just begun has all its news in the notes.
+        let loaded = self.notes.is_empty().then(|| game.clone());
         // The snapshot's own module may be the one that nobody has.
         rescue.map(|it| it.apply(game, stage!(self))).transpose()?;
         game.replicas.first().map(|it| it.module()).map(|it| self.choose_topic(it)).transpose()?;
@@ -206,10 +215,9 @@ impl Engine {
             ))
             .into());
         };
-        self.library.get(own.module())?;
         let position = game.clock.position;
-        // A game that was just begun has all its news in the notes.
-        if self.notes.is_empty() && self.feed.would_skip(own.head.cursor)? {
+        let cursor = loaded.and_then(|it| Some(it.replica(self.topic.as_ref())?.head.cursor));
+        if cursor.map_or(Ok(false), |it| self.feed.would_skip(it))? {
             if self.is_past_gap || position == Position(0) {
                 return Err(GameError::NewsLost(
                     "this peer no longer has the events that follow the cursor",
@@ -219,6 +227,7 @@ impl Engine {
             self.restart(link, Start::Before(position));
             return Ok(true);
         }
+        self.library.get(own.module())?;
         link.note(game, None, None);
         (self.mode, self.guess) = (Mode::Playing, None);
         self.feed.push(News::Loaded(position));

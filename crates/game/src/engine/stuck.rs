@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::{Position, World};
-use murmuration_client::{Bookmark, Delivery};
+use murmuration_client::Delivery;
 use murmuration_module::ModuleId;
 
 use super::{Ahead, Dispute, Engine, Held, Link, Mode, Start};
@@ -69,6 +69,17 @@ pub(crate) struct Rescue {
 }
 
 impl Rescue {
+    /// That of an activation at this position, if it has a base.
+    pub fn of(terms: Terms, position: Position) -> Option<Self> {
+        Some(Self { terms, base: terms.base?, position, has_failed: false })
+    }
+
+    /// Takes its place after the earlier ones, of which it outdates those that take effect no sooner.
+    pub fn join(self, earlier: &mut Vec<Self>) {
+        earlier.retain(|it| it.base.position < self.base.position);
+        earlier.push(self);
+    }
+
     /// The game has just been begun at the base, by this rescue's module or else by the founding's.
     pub fn note_beginning(self, game: &mut Game, world: &World) {
         game.note_rescue(self.terms.serial, self.position);
@@ -152,10 +163,7 @@ impl Engine {
             link.module(id)?.iter().for_each(|it| _ = self.library.add(it));
             if self.library.has(id) {
                 self.mode = std::mem::replace(&mut *stuck.before, Mode::Opening);
-                (self.item, self.awaited) = (None, None);
-                // An earlier time than that of its timers would look like a recovery.
-                let time_ms = if let Held::Game(game) = &self.held { game.time_ms } else { 0 };
-                link.restart(Start::After(Bookmark { time_ms, ..self.place }));
+                self.read_again(link);
                 return Ok(true);
             }
         }
@@ -221,8 +229,7 @@ impl Engine {
             return self.fetch(link, base.position.max(self.place.position + 1));
         }
         let has_moves = matches!(&self.mode, Mode::Stuck(it) if it.has_moves);
-        self.rescues.retain(|it| it.base.position < base.position);
-        self.rescues.push(Rescue { terms, base, position, has_failed: false });
+        Rescue { terms, base, position, has_failed: false }.join(&mut self.rescues);
         if is_here && has_moves && !base.replays {
             return self.refuse(terms.serial, UNCOVERED.into());
         }
@@ -278,6 +285,10 @@ impl Engine {
             _ => return,
         };
         let Held::Game(game) = &self.held else { return };
+        // A game of one topic is compared only once it has taken all that its link has given.
+        if self.manner.has_one_topic && (self.item.is_some() || !self.foresight.items.is_empty()) {
+            return;
+        }
         let rescued_at =
             self.rescues.iter().map(|it| it.position).fold(game.clock.rescued_at, Position::max);
         let dispute = link.dispute(stage!(self), game).filter(|it| it.position >= rescued_at);

@@ -6,6 +6,7 @@ mod chronicles;
 mod contexts;
 mod draws;
 mod faults;
+mod foresight;
 mod limits;
 mod patches;
 mod recoveries;

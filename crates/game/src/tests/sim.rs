@@ -52,6 +52,10 @@ pub(super) struct Own {
     /// The modules that it alone has, and those that it cannot get.
     pub modules: BTreeMap<ModuleId, Option<Bytes>>,
     pub has_lost_events: bool,
+    /// While its peer is not live, the last position that it has.
+    pub holds_at: Option<Position>,
+    /// How many events it has been given.
+    pub events_read: usize,
     /// It refuses the rest of a longer batch.
     pub most_at_once: Option<usize>,
     refused: Vec<u64>,
@@ -129,7 +133,11 @@ impl Link for Wire<'_> {
                     Delivery::Gap(Gap::Lost { after: place.position, through: town.trimmed });
                 Item { delivery, ..town.log[town.trimmed.0 as usize - 1].clone() }
             }
-            Some(item) => item.clone(),
+            _ if own.holds_at.is_some_and(|it| it <= place.position) => return Ok(None),
+            Some(item) => {
+                own.events_read += 1;
+                item.clone()
+            }
             None if own.time < time => Item { delivery: Delivery::Time(time), time, place },
             None => return Ok(None),
         };
