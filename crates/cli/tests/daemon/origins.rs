@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Peer, World, eventually};
+use crate::harness::{Answer, Peer, World, eventually};
 use crate::rules::MARKET;
 
 const FLAGS: &str = "--api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --search-lan false";
@@ -110,6 +110,23 @@ fn a_call_that_is_open_across_a_rescue_gets_the_outcome_of_the_try_that_counts()
         call.join().unwrap()
     });
     assert!(answer["ok"].is_boolean(), "{answer}");
+}
+
+/// The folder of a release that stored no outcomes is like that.
+#[test]
+fn a_repeated_move_from_before_the_newest_snapshot_gets_its_outcome_although_none_was_stored() {
+    let world = World::with_market("--friends");
+    let host = world.found("host").playing();
+    let turn = host.play_as("first", json!(["claim", 1]));
+    host.count_up_to(500);
+    host.has_sealed(500);
+    drop(host);
+    fs::remove_file(world.path("host/outcomes")).unwrap();
+
+    let host = world.found("host");
+    let repeat = || host.call("POST /v1/moves", &[("idempotency-key", "first")], br#"["claim",1]"#);
+    let is_final = |it: &Answer| it.status == 200 || it.json()["cause"] == "lost";
+    assert_eq!(eventually("it can tell", || Some(repeat()).filter(is_final)).ok(), turn);
 }
 
 #[test]

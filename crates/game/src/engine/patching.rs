@@ -1,5 +1,6 @@
 //! The owner's side of an activation: trying it on a copy, signing it, and sending it until it is seen.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -54,8 +55,8 @@ struct Signed {
     /// Those before this number have been accepted. A peer may never take all at once.
     from: u64,
     is_sent: bool,
-    /// It is published only in a ledger of this version or a later one.
-    ledger: LedgerVersion,
+    /// It is not published in a ledger of these versions.
+    ledger: Range<LedgerVersion>,
     /// Why a topic has refused it.
     refusal: Option<String>,
     /// What came of it and where, while some of its events have yet to be accepted.
@@ -175,7 +176,7 @@ impl Engine {
             Halt::Stuck(words) => words,
         };
         let manifest = self.library.get(module).map_err(words)?.module().manifest().clone();
-        let (mut topics, ledger) = (topics_of(&manifest)?, self.least_ledger(manifest.abi));
+        let (mut topics, ledger) = (topics_of(&manifest)?, self.barred_ledgers(manifest.abi));
         // Peers of an earlier release must be able to take a module of ABI 1, and they read no history.
         let latest = self.recoveries.last().map(|it| it.history).unwrap_or_default();
         let history = (manifest.abi >= 2).then_some(latest);
@@ -211,10 +212,11 @@ impl Engine {
     }
 
     /// A peer that knows only ABI 1 would refuse a later module and play on, so the ledger must have stopped it first.
-    /// Where there are no rules yet, it has nothing to play on with, and a stored game holds the ledger back.
-    fn least_ledger(&self, abi: u32) -> LedgerVersion {
+    /// But a stored game holds the ledger at version 2 until it has its first module.
+    fn barred_ledgers(&self, abi: u32) -> Range<LedgerVersion> {
         let is_first = matches!(&self.mode, Mode::Stuck(it) if it.cause == Cause::NoRules);
-        if abi >= 2 && !is_first { LedgerVersion::V4 } else { LedgerVersion(0) }
+        let from = if is_first { LedgerVersion::V3 } else { LedgerVersion::V0 };
+        from..if abi >= 2 { LedgerVersion::V4 } else { from }
     }
 
     /// The last serial number, and where an activation must take effect if not at its own position.
@@ -281,7 +283,9 @@ impl Engine {
     pub(super) fn send_patch(&mut self, link: &mut dyn Link) {
         // A recovery may take the ledger back, so this is asked whenever the events are due.
         let is_early = |it: &mut Patching| {
-            it.signed.as_ref().is_some_and(|it| !it.is_sent && link.ledger_version() < it.ledger)
+            it.signed
+                .as_ref()
+                .is_some_and(|it| !it.is_sent && it.ledger.contains(&link.ledger_version()))
         };
         if let Some(Patching { order, .. }) = self.patches.pop_front_if(is_early) {
             self.refuse_patch(order.id, OLD_LEDGER.into());

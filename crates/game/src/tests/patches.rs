@@ -345,9 +345,11 @@ fn abi_2_waits_for_ledger_4_and_no_activation_goes_back() {
 }
 
 #[test]
-fn a_worlds_first_rules_need_no_later_ledger() {
+fn a_worlds_first_rules_need_no_later_ledger_where_a_stored_game_can_hold_that_back() {
     let (mut town, ann, _) = pair(&of_abi_1(&counter(1, "start() { null.x; }")));
     town.ledger = LedgerVersion::V3;
+    assert_refused(town.activate(ann, &VERSIONS[0], false), "ledger version 4");
+    town.ledger = LedgerVersion::V2;
     assert_eq!(town.activate(ann, &VERSIONS[0], false), Outcome::Taken);
 }
 

@@ -103,6 +103,7 @@ impl Api {
             let is_sound = !matches!(board.waiting, Some((Wait::Desync, _)));
             (is_sound && board.passed >= position)
                 .then(|| self.game.outcomes.get(position, event, &board.view))
+                .filter(|it| it.is_some() || !board.feed.awaits_earlier)
         });
         let outcome = outcome.await.map_err(|refusal| {
             let why = refusal.problem.message;

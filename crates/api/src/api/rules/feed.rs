@@ -25,7 +25,7 @@ pub(super) struct Feed {
     /// It has all of the world's news after this.
     start: Cursor,
     /// The news before that is being told again, and streams that need it wait.
-    awaits_earlier: bool,
+    pub awaits_earlier: bool,
 }
 
 struct Line {

@@ -224,19 +224,29 @@ fn failure(news: &News) -> Option<&str> {
     }
 }
 
-/// Gathers the news on a thread of its own. If that cannot start, the answer is an error.
-fn retell(retelling: Retelling) -> oneshot::Receiver<Option<Feed>> {
+/// Gathers the news before the snapshot that a session has just loaded, on a thread of its own. If that cannot start, the
+/// answer is an error. It also notes the outcomes of the peer's own moves, which the folder may lack.
+fn retell(session: &JsonSession, outcomes: Arc<Outcomes>) -> oneshot::Receiver<Option<Feed>> {
     let (reply, answer) = oneshot::channel();
+    let (node, view) = (session.node(), session.view().clone());
+    let (me, retelling) = (node.id(), Retelling::before(node, &view));
     let begin = |start| {
         let mut feed = Feed::default();
         feed.restart(start);
-        feed
+        (feed, Vec::new())
     };
-    let add = |feed: &mut Feed, notice: Notice| {
-        feed.push(notice.cursor.unwrap_or(feed.cursor()), Line::of(&notice).into(), Instant::now())
+    let add = move |(feed, own): &mut (Feed, Vec<News>), notice: Notice| {
+        feed.push(notice.cursor.unwrap_or(feed.cursor()), Line::of(&notice).into(), Instant::now());
+        if matches!(notice.news, News::Move { event, .. } if event.broadcaster == me) {
+            own.push(notice.news);
+        }
     };
-    let thread = std::thread::Builder::new().name("murmuration-retell".into());
-    _ = thread.spawn(move || _ = reply.send(retelling.gather(begin, add)));
+    let run = move || {
+        let (feed, own) = retelling.gather(begin, add).unzip();
+        own.iter().flatten().for_each(|it| outcomes.note(it, &view));
+        _ = reply.send(feed);
+    };
+    _ = std::thread::Builder::new().name("murmuration-retell".into()).spawn(run);
     answer
 }
 
@@ -298,7 +308,7 @@ impl Desk<'_> {
             if let News::Loaded(position) = news {
                 // An earlier run may have told what this snapshot covers.
                 retelling = (self.resumed_at.take() >= Some(position))
-                    .then(|| Retelling::before(self.session.node(), self.session.view()));
+                    .then(|| retell(&self.session, self.outcomes.clone()));
             }
             self.outcomes.note(&news, self.session.view());
             let (cursor, start) = (self.session.cursor(), self.session.view().start_of(&news));
@@ -318,7 +328,7 @@ impl Desk<'_> {
             settled = board.take(batch, view, is_named);
             retelling.iter().for_each(|_| board.feed.await_earlier());
         });
-        self.retold = retelling.map(retell).or(self.retold.take());
+        self.retold = retelling.or(self.retold.take());
         for (id, outcome, position) in settled {
             if let Some((_, reply)) = self.activations.extract_if(.., |it| it.0 == id).next() {
                 _ = reply.send(Ok((outcome, position)));

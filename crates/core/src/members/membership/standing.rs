@@ -139,7 +139,7 @@ impl Membership {
                 net,
                 (ledger, fence),
                 certificate,
-                cx.claimed.unwrap_or(cx.newest),
+                cx.claimed.filter(|it| ledger.version() <= *it).unwrap_or(cx.newest),
             ));
         }
         changes.extend(self.release_applications(cx, ledger).into_iter().filter(|_| live));
