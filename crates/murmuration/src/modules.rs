@@ -106,6 +106,14 @@ fn held_as(store: &ModuleStore, hash: [u8; 32], module: &[u8]) -> Result<Vec<[u8
 }
 
 impl Node {
+    /// Notes that a module runs the game, which therefore holds the ledger's version back no longer.
+    #[doc(hidden)]
+    pub fn note_module_game(&self) {
+        // Without the file the next run only claims an earlier version until its game is ready.
+        _ = std::fs::write(self.options().data_dir.join(crate::HAS_GAME), "module\n");
+        _ = self.orders.send(Order::ClaimNewest);
+    }
+
     /// Stores a module durably, serves it to other peers and clients from then on, and gives its hash.
     pub fn keep_module(&self, bytes: impl Into<Bytes>) -> Pending<Result<[u8; 32], ModuleError>> {
         let (reply, answer) = Pending::new(Err(self.state.why_stopped().into()));

@@ -30,6 +30,7 @@ pub(crate) enum Order {
     /// The reply comes once the peer rests.
     Suspend(oneshot::Sender<()>),
     Resume,
+    ClaimNewest,
     Stop,
     /// The stored snapshots have changed. The reply comes once the log lists them durably.
     OfferSnapshots(oneshot::Sender<()>),

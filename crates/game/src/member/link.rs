@@ -486,8 +486,7 @@ impl Link for Member {
         let (folder, mut outbox) =
             (&self.node.options().data_dir, lock(&self.shared.desk.player.outbox));
         self.topic = topic.cloned();
-        // Without this the peer only goes on claiming an earlier version of the ledger.
-        _ = std::fs::write(folder.join(murmuration::HAS_GAME), "module\n");
+        self.node.note_module_game();
         outbox.enter(&self.node.world_name(), folder)?;
         let other_name = topic.filter(|_| self.shared.topic.is_none());
         if is_default { outbox.absorb(folder, self.node.id(), other_name) } else { Ok(()) }

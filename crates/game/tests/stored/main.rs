@@ -289,7 +289,6 @@ fn a_world_stays_open_to_the_earlier_release_until_its_game_has_come_across() {
     let (mut held, mut across) = (Host::of("behind"), Host::of("node"));
     assert_eq!(across.activate(market(&[]), false), Outcome::Taken);
     across.until(|it| it.game.is_ready());
-    let mut across = across.restart(None);
     across.until(|it| it.game.node().status().ledger_version == LedgerVersion::NEWEST);
     let later = across.game.node().time() + Duration::from_secs(5);
     held.until(|it| it.game.node().time() > later);
