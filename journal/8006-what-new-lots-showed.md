@@ -16,3 +16,8 @@ In round 363 of that run of `fast-liars`, seven seats prevoted one set, and the 
 Its certificate then crossed the others' timeouts. Five seats prevoted the certified set in the second attempt and seven a suggestion, so the round took a third.
 
 Leaving suggestions out of `mostly_arrived` takes three lines. The run then has a p99 of 880 ms. **It is not in the product yet.** It changed 9 of 37 seeds of the fuzzer, so it needs the whole lab again, and would redraw other runs that pass by chance. One seed does not show its gain either.
+
+## What the tests do about it
+
+No limit, seed or excuse has changed. A scenario can name its `ledger_version`, and the first four tests name version 3, in which each is the run that it has always been, and passes. A world stays in that version until all of its peers are updated.
+The same four seeds in version 4 are new runs, and stand beside them as expected failures with bounds, so that they are not forgotten. Their cure should delete the pair and keep one test in the newest version.

@@ -1039,3 +1039,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [8703](8703-a-game-at-its-limits.md) What stays open in a game at its limits
 - [8704](8704-sentences-that-were-false.md) Two false sentences, and an example that crashed
 - [8705](8705-benchmarks-and-their-commits.md) The benchmarks, with their commits
+- [8006](8006-what-new-lots-showed.md) What the lots of ledger version 4 showed
+- [8603](8603-an-exporter-told-replaced-outcomes.md) An exporter told outcomes that a rescue had replaced
+- [8513](8513-a-first-module-beside-old-peers.md) A world's first module could be activated beside peers that cannot run it
+- [8514](8514-outcomes-from-before-the-update.md) After the update, a repeated move had no outcome
+- [8515](8515-an-upgraded-game-took-no-patch.md) An upgraded game took no patch until every player had restarted

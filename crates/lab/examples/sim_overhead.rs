@@ -47,7 +47,13 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Protocol for Chatter {
-    fn genesis(&self, _: &World, members: &[Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        _: murmuration_core::LedgerVersion,
+        _: &World,
+        members: &[Founder],
+        _: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
         Vec::new()
     }

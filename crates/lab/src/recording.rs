@@ -140,8 +140,14 @@ struct Taping {
 }
 
 impl Protocol for Taping {
-    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
-        Shipped.genesis(world, members, seed)
+    fn genesis(
+        &self,
+        version: murmuration_core::LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
+        Shipped.genesis(version, world, members, seed)
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {

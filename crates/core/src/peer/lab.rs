@@ -56,6 +56,18 @@ impl Peer {
         Self::start(config, (shared, LedgerVersion::NEWEST), recovered, seed, now)
     }
 
+    /// The same, as a release that knows no later version than this, and so keeps its world there.
+    pub fn knowing(
+        newest: LedgerVersion,
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        Self::start(config, (shared, newest), recovered, seed, now)
+    }
+
     /// The same, as a later release that knows [`LedgerVersion::NEXT`] too.
     pub fn updated(
         config: Config,

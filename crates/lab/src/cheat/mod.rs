@@ -104,14 +104,22 @@ impl Gang {
 }
 
 impl Protocol for Gang {
-    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        version: murmuration_core::LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let members = &self.plot.with_cancelling_keys(members);
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));
         if !cheaters.is_empty() {
-            self.plot.false_log.get_or_init(|| Peer::genesis(world, &cheaters, seed).remove(0));
+            self.plot
+                .false_log
+                .get_or_init(|| Peer::genesis_in(version, world, &cheaters, seed).remove(0));
         }
-        Shipped.genesis(world, members, seed)
+        Shipped.genesis(version, world, members, seed)
     }
 
     fn start(&self, mut boot: Boot) -> Result<Box<dyn Node>, RecoverError> {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Founder, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
-    Shared, Status, Ticket, Time, World,
+    ClockJump, Config, Founder, LedgerVersion, LogIndex, Output, Peer, PeerId, Record,
+    RecoverError, Refused, Shared, Status, Ticket, Time, World,
 };
 
 use super::processor::reported_work_us;
@@ -14,7 +14,13 @@ use crate::schedule::{Micros, PeerIx};
 /// Makes the nodes of one simulation.
 pub trait Protocol: Sync {
     /// The logs of a world that already has these members.
-    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>>;
+    fn genesis(
+        &self,
+        version: LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>>;
 
     /// Starts a node, as [`Peer::new`] does.
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError>;
@@ -27,6 +33,8 @@ pub struct Boot {
     pub peer: PeerIx,
     /// Its settings.
     pub config: Config,
+    /// The last version of the ledger that it knows.
+    pub newest: LedgerVersion,
     /// The memo that the simulated peers share.
     pub shared: Shared,
     /// Its log, from the last checkpoint on.
@@ -44,8 +52,14 @@ pub struct Boot {
 impl Boot {
     /// Starts the shipped peer.
     pub fn into_peer(self) -> Result<Peer, RecoverError> {
-        let mut peer =
-            Peer::simulated(self.config, self.shared, self.recovered, self.seed, self.now)?;
+        let mut peer = Peer::knowing(
+            self.newest,
+            self.config,
+            self.shared,
+            self.recovered,
+            self.seed,
+            self.now,
+        )?;
         if self.is_first_run {
             peer.assume_first_run();
         }
@@ -159,8 +173,14 @@ forward_node!(
 pub struct Shipped;
 
 impl Protocol for Shipped {
-    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
-        Peer::genesis(world, members, seed)
+    fn genesis(
+        &self,
+        version: LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
+        Peer::genesis_in(version, world, members, seed)
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {

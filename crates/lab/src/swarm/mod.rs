@@ -176,6 +176,10 @@ impl SwarmArgs {
             self.game.is_none() || scenario.clients.is_none(),
             "the swarm's clients play no game; leave out --game, or the scenario's clients"
         );
+        ensure!(
+            scenario.ledger_version.is_none(),
+            "real peers found their world in the newest version; leave out `ledger_version`"
+        );
         // Real peers are given no tickets, without which stale contacts need lasting ones.
         scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);
         let schedule = Schedule::new(&scenario);

@@ -51,7 +51,13 @@ impl Textbook {
 }
 
 impl Protocol for Textbook {
-    fn genesis(&self, _: &World, members: &[Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        _: murmuration_core::LedgerVersion,
+        _: &World,
+        members: &[Founder],
+        _: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let members = Vec::from_iter(members.iter().map(|member| member.0));
         self.first_members.get_or_init(|| members.clone());
         self.unstarted().extend(members.iter().map(|member| member.id));
