@@ -17,3 +17,4 @@
 **Tests.** `crates/game/src/tests/foresight.rs`.
 
 The script that found it rescues from position 0, which replaces the exporter's cursor too, since a cursor covers the rules that told its news. That session now ends with `unknown_history` before any news, and starting over works.
+With a snapshot at the cursor, so that the rescue's base is there, a real Python exporter got exactly the rescued outcomes.
