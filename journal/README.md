@@ -1044,3 +1044,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [8513](8513-a-first-module-beside-old-peers.md) A world's first module could be activated beside peers that cannot run it
 - [8514](8514-outcomes-from-before-the-update.md) After the update, a repeated move had no outcome
 - [8515](8515-an-upgraded-game-took-no-patch.md) An upgraded game took no patch until every player had restarted
+- [8520](8520-what-rebuilt-rules-cost.md) What rules that are built again cost, and what stays open
