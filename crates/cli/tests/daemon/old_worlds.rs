@@ -39,19 +39,18 @@ fn assert_same_past(world: &World, name: &str, peer: &Peer) {
 
 fn goes_on(name: &str) {
     let world = stored(name);
-    // A copy holds, so its game goes from the stored snapshot to the very position at which the old one stopped.
-    let (copy, old) = (world.start("peer", ""), &read(&world, "hash.json")[0]);
-    let state = eventually("its game is at the log's end", || {
-        let answer = Some(copy.get("/v1/state")).filter(|it| it.status == 200);
-        answer.map(|it| it.json()).filter(|it| it["position"] == old["position"])
-    });
-    assert_eq!((&state["hash"], &copy.status()["ledger_version"]), (&old["hash"], &3.into()));
-    drop(copy);
+    assert_eq!(world.start("peer", "").status()["ledger_version"], 3);
 
     let host = world.start("peer", "--trust-folder").live();
     let first = host.status()["checkpoint"].as_str().unwrap().to_owned();
     assert!(first.contains(":0000"), "the replay is to begin at the founding: {first}");
     wait_for(&host, "ledger_version", 4);
+    // Its game has gone on from the stored snapshot, and nobody has published since.
+    let old = &read(&world, "hash.json")[0];
+    let state = eventually("its game answers", || {
+        Some(host.get("/v1/state")).filter(|it| it.status == 200).map(|it| it.json())
+    });
+    assert_eq!((&state["position"], &state["hash"]), (&old["position"], &old["hash"]));
     assert_same_past(&world, "peer", &host);
     let flags = format!("--archive --join {} --trust {first}", host.contact);
     let replayer = world.start("new", &flags).live();
