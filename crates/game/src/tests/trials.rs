@@ -147,6 +147,132 @@ fn a_patch_loses_no_waiting_timer_and_lowers_no_limit_unless_the_owner_accepts_t
 }
 
 #[test]
+fn a_timer_that_cannot_run_yet_is_excused_only_if_it_fails_as_it_did() {
+    for (act, body) in [
+        (
+            "ctx.showdown({ name: 'lot', commitMs: 1e9, revealMs: 1000 }, 'close');",
+            "this.winner = ctx.roll(Object.keys(ctx.revealed.values).length);",
+        ),
+        ("ctx.after(1e8, 'ripen'); ctx.after(1e9, 'close');", "this.crops.first.worth++;"),
+    ] {
+        let rules = |more: &str, name: &str| {
+            let ripen = "ripen() { this.crops.first = { worth: 9 }; }";
+            let members = format!("crops = {{}}; {ripen} {more} {name}(ctx) {{ {body} }}");
+            acting(&members, &act.replace("close", name))
+        };
+        let mut town = played(&rules("", "close"));
+        assert_eq!(town.activate(0, &rules("\n\n tax = 1;", "close"), false), Outcome::Taken);
+        let renamed = rules("tax = 1;", "settle");
+        assert_needs_consent(&mut town, &renamed, r#"waiting ["close"]"#, "failing-timers");
+    }
+}
+
+#[test]
+fn a_refusal_tells_of_all_that_its_advice_would_accept() {
+    let topics = "static topics = ['lobby', 'table']; static tables = ['players']; players = {}; world = { pets: null }";
+    let enter = "for (let it = 0; it < 99; it++) this.players[`p${it}`] = { avatar: 'cat', gold: 500, level: 3 };
+        this.world.pets = structuredClone(this.players);
+        for (const it of 'abcdefghi') this[it] = it;
+        ctx.after(1e8, 'hint'); ctx.after(1e9, 'repay', 1); ctx.after(1e9, 'repay', 2);";
+    let start =
+        "start(ctx) { if (ctx.topic === 'lobby') this.players.eve = { gems: 7, level: 1 }; }";
+    let mut town = played(&acting(&format!("{topics}; {start} hint() {{}} repay() {{}}"), enter));
+    let migration = "const levels = (all) => Object.fromEntries(Object.entries(all ?? {}).map(([who, it]) => [who, { level: it.level }]));
+        this.players = levels(old.players); if (old.world.pets) this.world.pets = levels(old.world.pets);";
+    let members = format!("static version = 2; {topics}; migrate(ctx, old) {{ {migration} }}");
+    let Outcome::Illegal(why) = town.activate(0, &acting(&members, ""), false) else {
+        panic!("it was taken")
+    };
+    for words in [
+        "`players.eve.gems` would be dropped (in the topic lobby)",
+        "98 more of `players.*.avatar`",
+        "98 more of `players.*.gold`",
+        "98 more of `world.pets.*.avatar`",
+        "98 more of `world.pets.*.gold`",
+        "`i` would be dropped",
+        r#"waiting ["hint"]"#,
+        r#"waiting ["repay",1]"#,
+        "1 more of `failing-timers.repay`",
+    ] {
+        assert!(why.contains(words), "{words}: {why}");
+    }
+    assert!(why.len() < 3000, "{why}");
+}
+
+/// A game in which `rows` has this value, and a patch that runs `step` for each `[who, it]` in it.
+fn row_by_row(tables: &str, rows: &str, step: &str) -> (Town, Bytes) {
+    let fields = format!("static tables = [{tables}]; rows = {{}}");
+    let migration = format!("for (const [who, it] of Object.entries(old.rows)) {{ {step} }}");
+    let members = format!("static version = 2; {fields}; migrate(ctx, old) {{ {migration} }}");
+    (played(&acting(&fields, &format!("this.rows = {rows};"))), acting(&members, ""))
+}
+
+#[test]
+fn a_migration_loses_no_key_and_no_empty_member_and_resets_no_row() {
+    let (gold, purses) = ("{ ann: 500, bob: 20 }", "{ ann: { gold: 500 }, bob: { gold: 20 } }");
+    let guilds = "{ red: { ann: {}, bob: {} }, blue: { eve: {} } }";
+    for tables in ["", "'rows'"] {
+        for (rows, step, words) in [
+            (gold, "this.rows[it] = { coins: it };", "`rows.ann` would be dropped as a key"),
+            (guilds, "", "`rows.blue.eve` would be dropped"),
+            (guilds, "this.rows[who] = {};", "`rows.red.ann` would be dropped"),
+            ("{ ann: null }", "", "`rows.ann` would be dropped"),
+            ("{ ann: 0, bob: 1 }", "if (it) this.rows[who] = it;", "`rows.ann` would be dropped"),
+            ("{ red: { ann: 0 } }", "this.rows[who] = {};", "`rows.red.ann` would be dropped"),
+            (purses, "this.rows[who] = { ...it, gold: 0 };", "`rows.ann.gold` would be reset"),
+        ] {
+            let (mut town, patch) = row_by_row(tables, rows, step);
+            assert_needs_consent(&mut town, &patch, words, "rows");
+        }
+        for (rows, step) in [
+            (gold, "this.rows[`player:${who.toUpperCase()}`] = it;"),
+            (gold, "(this.list ??= []).push({ who, gold: it });"),
+            (guilds, "this.rows[who] = { members: it };"),
+            (purses, "this.rows[who] = { gold: Math.floor(it.gold / 100), gems: 0 };"),
+            ("{ ann: { x: 1, y: 2, pet: null } }", "this.rows[who] = [it.x, it.y];"),
+        ] {
+            let (mut town, patch) = row_by_row(tables, rows, step);
+            assert_eq!(town.activate(0, &patch, false), Outcome::Taken, "{step}");
+        }
+    }
+}
+
+#[test]
+fn a_renamed_field_may_still_have_its_initial_value() {
+    let patch =
+        acting("static version = 2; tax = 5; migrate(ctx, old) { this.tax = old.rate; }", "");
+    assert_eq!(played(&acting("rate = 5", "")).activate(0, &patch, false), Outcome::Taken);
+    let forgetful = acting("static version = 2; tax = 5; migrate() {}", "");
+    let mut town = played(&acting("gold = 0", "this.gold = 5;"));
+    assert_needs_consent(&mut town, &forgetful, "`gold` would be dropped", "gold");
+}
+
+#[test]
+fn a_new_member_does_not_hide_a_dropped_one_that_had_the_same_value() {
+    let rows = "{ ann: { hasPaid: true, level: 1 }, bob: { hasPaid: true, level: 1 } }";
+    for tables in ["", "'rows'"] {
+        for (row, words) in [
+            ("{ level: it.level, wantsHints: true }", "1 more of `rows.*.hasPaid`"),
+            ("{ hasPaid: it.hasPaid, lives: 1 }", "1 more of `rows.*.level`"),
+        ] {
+            let (mut town, patch) = row_by_row(tables, rows, &format!("this.rows[who] = {row};"));
+            assert_needs_consent(&mut town, &patch, words, "rows");
+        }
+        let renaming = "this.rows[who] = { paid: it.hasPaid, rank: it.level, wantsHints: true };";
+        let (mut town, patch) = row_by_row(tables, rows, renaming);
+        assert_eq!(town.activate(0, &patch, false), Outcome::Taken);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was taken")]
+fn known_issue_a_migration_may_overwrite_every_row_with_a_default_that_is_not_zero() {
+    let rows = "{ ann: { gold: 500 }, bob: { gold: 20 } }";
+    let (mut town, patch) = row_by_row("", rows, "this.rows[who] = { ...it, gold: 100 };");
+    assert_needs_consent(&mut town, &patch, "gold", "rows");
+}
+
+#[test]
 fn a_patch_in_javascript_is_refused_if_no_rule_could_read_its_tiny_numbers() {
     let module = migrating("super.migrate(ctx, old); this.dust = Array(3000).fill(5e-324);");
     let outcome = played(&acting(FIELDS, EARN)).activate(0, &module, false);

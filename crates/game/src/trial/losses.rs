@@ -1,24 +1,22 @@
 //! What one state lacks of another.
 //!
-//! A value is *gone* if its place is, or now holds null or what new rules begin with there. That is no loss if the value
-//! has *arrived* at another place, as when a field is renamed. Any other change is taken to be the migration's purpose.
+//! A value is *gone* if its place is, or now holds null, zero or what new rules begin with there. That is no loss if the
+//! value has *arrived* at another place, as when a field is renamed. A key that rules have added is data too, and must
+//! arrive likewise. Any other change is taken to be the migration's purpose.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use murmuration_module::{Field, State};
 
+use super::harms::{ANY, Harms};
 use crate::inherit::{items, members};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Harm {
-    Dropped,
-    Emptied,
-    /// A rule has deleted it, and it has its initial value again.
-    Revived,
-}
-
-/// The first harm to each field, and its path.
-pub(super) type Losses = BTreeMap<String, (Harm, String)>;
+const DROPPED: &str = "would be dropped";
+const EMPTIED: &str = "would be emptied, or go back to its initial value";
+const ZEROED: &str = "would be reset to zero, false or no text";
+const REVIVED: &str = "was deleted or emptied by a rule, and would come back";
+const UNKEYED: &str = "would be dropped as a key, so nothing would say whose its values are";
 
 /// What is at one place before and after, and what the old and the new rules begin with there.
 #[derive(Clone, Copy)]
@@ -36,31 +34,98 @@ struct Around {
     has_shrunk: bool,
     /// It was or lay in an array, whose values may have become the keys of a table.
     was_listed: bool,
-    /// It has no new member. A writer may then just be leaving out a zero.
+    /// It has no new member. A writer in Rust may then just be leaving out a zero.
     may_skip: bool,
+    /// It was a table, or an object that began empty, so its keys are data and not the names of members.
+    was_keyed: bool,
+    /// It was an object with members of one type, such as a set, so even an empty member says something.
+    was_uniform: bool,
+    /// It was an array.
+    was_indexed: bool,
+}
+
+/// The names that lead to a place, and whether each is a key or an index.
+type Path = Vec<(String, bool)>;
+
+fn pattern(path: &Path) -> Vec<String> {
+    path.iter().map(|(name, is_key)| if *is_key { ANY.into() } else { name.clone() }).collect()
+}
+
+/// Where a value must have arrived to stand for one that is gone.
+#[derive(PartialEq, Eq, Hash)]
+enum Arrival {
+    Value,
+    /// As a key in this field.
+    Key(String),
+    /// As the initial value of a new place, which stands only for a value that no rule has changed.
+    Initial,
 }
 
 struct Gone {
     json: String,
-    harm: Harm,
-    path: Vec<String>,
+    harm: &'static str,
+    path: Path,
     was_listed: bool,
+    was_initial: bool,
+}
+
+/// Flags or whole numbers of one pattern that are gone and seem to have arrived. If all are equal, that may be chance.
+pub(super) struct Doubt {
+    first: Gone,
+    count: usize,
+    is_uniform: bool,
+}
+
+impl Doubt {
+    /// The state with another value in place of the first.
+    pub fn vary(&self, state: &State) -> Option<State> {
+        let Gone { json, path, .. } = &self.first;
+        let (field, mut names) = (&path[0].0, path[1..].iter().map(|it| &*it.0));
+        let (row, whole) = match state.field(field)? {
+            Field::Plain(json) => (None, json),
+            Field::Table => names.next().and_then(|it| Some((Some(it), state.row(field, it)?)))?,
+        };
+        let part = names.try_fold(whole, |json, name| parts(Some(json))?.remove(name))?;
+        let at = part.as_ptr().addr() - whole.as_ptr().addr();
+        let varied = [&whole[..at], &other_than(json)?, &whole[at + part.len()..]].concat();
+        let mut state = state.clone();
+        state.put(field, row, varied.as_bytes()).ok().map(|_| state)
+    }
+
+    pub fn confirm(&self, harms: &mut Harms) {
+        (0..self.count).for_each(|_| note(harms, self.first.harm, &self.first.path));
+    }
+}
+
+fn other_than(json: &str) -> Option<String> {
+    let flag = json.parse().ok().map(|it: bool| (!it).to_string());
+    flag.or_else(|| json.parse().ok().map(|it: i32| (it ^ 1).to_string()))
+}
+
+fn note(harms: &mut Harms, harm: &'static str, path: &Path) {
+    let place = || Vec::from_iter(path.iter().map(|it| &*it.0)).join(".");
+    harms.note(pattern(path), harm, || format!("`{:.200}` {harm}", place()));
 }
 
 #[derive(Default)]
 struct Search {
-    path: Vec<String>,
+    skips_zeros: bool,
+    path: Path,
+    /// A key comes after the values under it.
     gone: Vec<Gone>,
-    /// How often each value has arrived, or with its field each new key.
-    arrived: HashMap<(Option<String>, String), usize>,
-    losses: Losses,
+    /// How often each has arrived.
+    arrived: HashMap<(Arrival, String), usize>,
+    /// The keys and indices on the way to whatever is new or changed.
+    names: HashSet<String>,
+    /// The patterns where some value has become another that is not zero. A zero there is just such a result.
+    converted: HashSet<Vec<String>>,
+    losses: Harms,
 }
 
 /// The members of an object, or the items of an array by their indices.
 fn parts(json: Option<&str>) -> Option<BTreeMap<String, &str>> {
-    let name = |raw: &str| serde_json::from_str(raw).unwrap_or_else(|_| raw.to_owned());
     match json?.as_bytes().first()? {
-        b'{' => Some(members(json?)?.into_iter().map(|it| (name(it.0), it.1)).collect()),
+        b'{' => Some(members(json?)?.into_iter().map(|it| (unquoted(it.0), it.1)).collect()),
         b'[' => Some((0..).map(|it: usize| it.to_string()).zip(items(json?)?).collect()),
         _ => None,
     }
@@ -79,60 +144,124 @@ fn is_zero(json: &str) -> bool {
     matches!(json, "0" | "false" | "\"\"")
 }
 
+/// A key may arrive in pieces, in another case, or as part of a longer one.
+fn pieces(text: &str) -> impl Iterator<Item = String> {
+    text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase)
+}
+
+fn unquoted(json: &str) -> String {
+    serde_json::from_str(json).unwrap_or_else(|_| json.to_owned())
+}
+
 impl Search {
-    fn note(&mut self, harm: Harm, path: &[String]) {
-        self.losses.entry(path[0].clone()).or_insert_with(|| (harm, path.join(".")));
+    fn go(&mut self, harm: &'static str, json: &str, place: Place, around: Around) {
+        self.gone.push(Gone {
+            json: json.into(),
+            harm,
+            path: self.path.clone(),
+            was_listed: around.was_listed,
+            was_initial: place.old_initial.map(value) == place.before.map(value),
+        });
     }
 
-    fn arrive(&mut self, as_key_in: Option<String>, json: String) {
-        *self.arrived.entry((as_key_in, json)).or_default() += 1;
+    fn arrive(&mut self, arrival: Arrival, json: String) {
+        *self.arrived.entry((arrival, json)).or_default() += 1;
     }
 
     /// Each arrival stands for only one value that is gone.
-    fn take(&mut self, as_key_in: Option<String>, json: String) -> bool {
-        let count = self.arrived.get_mut(&(as_key_in, json)).filter(|it| **it > 0);
+    fn take(&mut self, arrival: Arrival, json: String) -> bool {
+        let count = self.arrived.get_mut(&(arrival, json)).filter(|it| **it > 0);
         count.map(|it| *it -= 1).is_some()
     }
 
-    fn enter(&mut self, name: &str, place: Place, around: Around) {
+    fn finish(mut self) -> (Harms, Vec<Doubt>) {
+        let mut doubts = BTreeMap::<_, Doubt>::new();
+        let (mut words, mut last) = (HashSet::new(), Path::new());
+        if self.gone.iter().any(|it| it.harm == UNKEYED) {
+            let values = self.arrived.keys().map(|it| unquoted(&it.1));
+            values.chain(self.names.iter().cloned()).for_each(|it| words.extend(pieces(&it)));
+        }
+        for gone in std::mem::take(&mut self.gone) {
+            let Gone { json, harm, path, was_listed, was_initial } = &gone;
+            let is_excused = if *harm == UNKEYED {
+                // If a value under the key is lost, that has been said.
+                last.starts_with(path) || pieces(json).all(|it| words.contains(&it))
+            } else if *harm == ZEROED && self.converted.contains(&pattern(path))
+                || *was_initial && self.take(Arrival::Initial, json.clone())
+            {
+                true
+            } else if self.take(Arrival::Value, json.clone()) {
+                let pattern = pattern(path);
+                if let Some(doubt) = doubts.get_mut(&pattern) {
+                    doubt.count += 1;
+                    doubt.is_uniform &= doubt.first.json == *json;
+                } else if other_than(json).is_some() {
+                    doubts.insert(pattern, Doubt { first: gone, count: 1, is_uniform: true });
+                }
+                continue;
+            } else {
+                *was_listed && self.take(Arrival::Key(path[0].0.clone()), unquoted(json))
+            };
+            if !is_excused {
+                note(&mut self.losses, harm, path);
+                last = gone.path;
+            }
+        }
+        let mut doubts = Vec::from_iter(doubts.into_values().filter(|it| it.is_uniform));
+        doubts.sort_by_key(|it| (it.first.json.parse::<bool>().is_err(), Reverse(it.count)));
+        (self.losses, doubts)
+    }
+
+    fn enter(&mut self, name: &str, place: Place, around: Around, was_table: bool) {
         let [before, after] = [place.before, place.after].map(|it| it.map(value));
         if before == after {
             return;
         }
-        self.path.push(name.into());
+        self.path.push((name.into(), around.was_keyed || around.was_indexed));
         let is_field = self.path.len() == 1;
         let is_initial = after.is_some() && after == place.initial.map(value);
         let [old_parts, new_parts] = [before, after].map(parts);
         let has_content = after.is_some_and(|it| !is_void(it));
+        let is_in_set = around.was_uniform && !around.was_keyed && !around.may_skip;
         match before {
             None if place.old_initial.is_some() && has_content && (is_field || is_initial) => {
-                self.note(Harm::Revived, &self.path.clone())
+                note(&mut self.losses, REVIVED, &self.path)
             }
             Some(it) if is_void(it) && has_content && is_initial => {
-                self.note(Harm::Revived, &self.path.clone())
+                note(&mut self.losses, REVIVED, &self.path)
+            }
+            Some(it) if is_void(it) && after.is_none() && is_in_set => {
+                self.go(DROPPED, "null", place, around)
             }
             Some(it) if !is_void(it) && old_parts.is_none() => {
-                // Rules in Rust of ABI 1 cannot be asked for their initial values.
-                let is_reset = is_initial
-                    || (is_field && place.initial.is_none() && after.is_some_and(is_zero));
+                let is_zeroed = after.is_some_and(is_zero) && !is_zero(it);
                 let harm = match after {
                     None if around.may_skip && is_zero(it) => None,
-                    None => Some(Harm::Dropped),
-                    Some(_) if is_reset || !has_content => Some(Harm::Emptied),
-                    Some(_) => (new_parts.is_some() || around.has_shrunk).then_some(Harm::Dropped),
+                    None => Some(DROPPED),
+                    Some(_) if is_initial || !has_content => Some(EMPTIED),
+                    Some(_) if new_parts.is_some() || around.has_shrunk => Some(DROPPED),
+                    Some(_) if is_zeroed => Some(ZEROED),
+                    Some(_) => {
+                        self.converted.insert(pattern(&self.path));
+                        None
+                    }
                 };
-                let (path, was_listed) = (&self.path, around.was_listed);
-                self.gone.extend(harm.map(|harm| Gone {
-                    json: it.into(),
-                    harm,
-                    path: path.clone(),
-                    was_listed,
-                }));
+                harm.into_iter().for_each(|harm| self.go(harm, it, place, around));
             }
             _ => {}
         }
-        if let Some(after) = after.filter(|_| new_parts.is_none() && !is_initial) {
-            self.arrive(None, after.into());
+        if let Some(after) = after {
+            self.names.insert(name.into());
+            // All empty values are alike, but one that was emptied in place has come from nowhere.
+            let json = match has_content {
+                true => new_parts.is_none().then_some(after),
+                false => before.is_none().then_some("null"),
+            };
+            match json {
+                Some(it) if !is_initial => self.arrive(Arrival::Value, it.into()),
+                Some(it) if before.is_none() => self.arrive(Arrival::Initial, it.into()),
+                _ => {}
+            }
         }
         if old_parts.is_some() || new_parts.is_some() {
             let old_initial = old_parts.as_ref().and(place.old_initial);
@@ -143,43 +272,60 @@ impl Search {
             let around = Around {
                 has_shrunk: around.has_shrunk || (is_list(before) && new.len() < old.len()),
                 was_listed: around.was_listed || is_list(before),
-                may_skip: !is_list(before)
+                was_keyed: was_table || (place.old_initial == Some("{}") && !is_list(before)),
+                was_uniform: !is_list(before)
+                    && BTreeSet::from_iter(old.values().map(|it| it.bytes().next())).len() == 1,
+                was_indexed: is_list(before),
+                may_skip: self.skips_zeros
+                    && !is_list(before)
                     && after.is_some_and(|it| it.starts_with('{'))
                     && new.keys().all(|it| old.contains_key(it)),
             };
             if is_list(before) && !is_list(after) {
                 let names = new.keys().filter(|it| !old.contains_key(*it)).cloned();
-                names.for_each(|it| self.arrive(Some(self.path[0].clone()), it));
+                names.for_each(|it| self.arrive(Arrival::Key(self.path[0].0.clone()), it));
             }
             for name in BTreeSet::from_iter(old.keys().chain(new.keys())) {
                 let [before, after, old_initial, initial] =
                     [&old, &new, &old_initial, &initial].map(|it| it.get(name).copied());
-                self.enter(name, Place { before, after, old_initial, initial }, around);
+                self.enter(name, Place { before, after, old_initial, initial }, around, false);
             }
+        }
+        if around.was_keyed && after.is_none() && place.old_initial.is_none() {
+            self.go(UNKEYED, name, place, around);
         }
         self.path.pop();
     }
 }
 
-/// It costs as much as the entries that differ.
-pub(super) fn between(before: &State, after: &State, initials: [&State; 2]) -> Losses {
-    let (mut search, mut changed) = (Search::default(), after.changed(before).peekable());
+/// It costs as much as the entries that differ. Only rules in Rust may leave out a member that is zero.
+pub(super) fn between(
+    before: &State,
+    after: &State,
+    initials: [&State; 2],
+    skips_zeros: bool,
+) -> (Harms, Vec<Doubt>) {
+    let mut search = Search { skips_zeros, ..Search::default() };
+    let mut changed = after.changed(before).peekable();
     while let Some(first) = changed.next() {
         let field = first.field;
         let later = std::iter::from_fn(|| changed.next_if(|it| it.field == field)).map(|it| it.row);
         let rows = std::iter::once(first.row).chain(later).flatten();
         let [old_initial, initial] = initials.map(|it| it.value_at(&[&field]));
         let (old_initial, initial) = (old_initial.as_deref(), initial.as_deref());
-        if [before, after].iter().all(|it| it.field(&field) == Some(Field::Table)) {
+        let [was_table, is_table] =
+            [before, after].map(|it| it.field(&field) == Some(Field::Table));
+        if was_table && is_table {
             let initials = [old_initial, initial].map(|it| parts(it).unwrap_or_default());
-            search.path = vec![field.clone()];
+            search.path = vec![(field.clone(), false)];
             for row in rows {
                 let [before, after] = [before, after].map(|it| it.row(&field, &row));
                 let [old_initial, initial] = initials.each_ref().map(|it| it.get(&row).copied());
                 search.enter(
                     &row,
                     Place { before, after, old_initial, initial },
-                    Around::default(),
+                    Around { was_keyed: true, ..Around::default() },
+                    false,
                 );
             }
             search.path.clear();
@@ -187,14 +333,13 @@ pub(super) fn between(before: &State, after: &State, initials: [&State; 2]) -> L
             rows.for_each(drop);
             let [before, after] = [before, after].map(|it| it.value_at(&[&field]));
             let (before, after) = (before.as_deref(), after.as_deref());
-            search.enter(&field, Place { before, after, old_initial, initial }, Around::default());
+            search.enter(
+                &field,
+                Place { before, after, old_initial, initial },
+                Around::default(),
+                was_table,
+            );
         }
     }
-    for Gone { json, harm, path, was_listed } in std::mem::take(&mut search.gone) {
-        let as_key = serde_json::from_str(&json).unwrap_or_else(|_| json.clone());
-        if !(search.take(None, json) || was_listed && search.take(Some(path[0].clone()), as_key)) {
-            search.note(harm, &path);
-        }
-    }
-    search.losses
+    search.finish()
 }

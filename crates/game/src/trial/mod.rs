@@ -3,15 +3,14 @@
 //! It runs on a copy, at the owner's peer alone, and is never replayed. So it may change in any release, while
 //! whatever [`Replica::migrate`] refuses is fixed by the ABI.
 
+mod harms;
 mod losses;
 mod probes;
-
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use murmuration_module::{Field, Manifest, ModuleId, State};
 
-use self::losses::{Harm, Losses};
+use self::harms::Harms;
 use self::probes::Probes;
 use crate::game::{Game, topics_of};
 use crate::library::Halt;
@@ -24,8 +23,6 @@ use crate::{Outcome, inherit};
 const FEWER_STEPS: &str = "fewer-steps";
 const FAILING_TIMERS: &str = "failing-timers";
 const SKIPPED_MIGRATION: &str = "skipped-migration";
-/// A refusal explains so many harms, and names them all.
-const MOST_EXPLAINED: usize = 8;
 
 /// What a patch is tried on.
 #[derive(Clone, Copy)]
@@ -61,7 +58,7 @@ pub(crate) fn try_out(
     }
     let is_first = matches!(subject, Subject::Origin(_));
     let probes = Probes::new(stage.library, terms.module(), &manifest);
-    let mut trial = Trial { probes, manifest: &manifest, is_first, harms: BTreeMap::new() };
+    let mut trial = Trial { probes, manifest: &manifest, is_first, harms: Harms::default() };
     for (place, after) in after.replicas.iter().enumerate() {
         let old = before.get(place).filter(|_| !is_first);
         if let Some(why) = trial.probes.unloadable(old, after, before.is_empty())? {
@@ -69,7 +66,7 @@ pub(crate) fn try_out(
         }
         before.get(place).map(|before| trial.compare(before, after)).transpose()?;
     }
-    Ok(trial.verdict(accepted))
+    Ok(trial.harms.verdict(accepted))
 }
 
 /// The replicas of a stored game before their migration.
@@ -89,24 +86,12 @@ struct Trial<'a> {
     manifest: &'a Manifest,
     /// No module has run the game before.
     is_first: bool,
-    /// By the name with which the owner may accept each.
-    harms: BTreeMap<String, String>,
+    harms: Harms,
 }
 
 impl Trial<'_> {
-    fn note(&mut self, name: &str, replica: &Replica, words: String) {
-        self.harms.entry(name.into()).or_insert_with(|| words + &in_topic(replica));
-    }
-
-    fn note_losses(&mut self, losses: Losses, replica: &Replica) {
-        for (field, (harm, path)) in losses {
-            let fate = match harm {
-                Harm::Dropped => "would be dropped",
-                Harm::Emptied => "would be emptied, or go back to its initial value",
-                Harm::Revived => "was deleted or emptied by a rule, and would come back",
-            };
-            self.note(&field, replica, format!("`{path:.200}` {fate}"));
-        }
+    fn note(&mut self, name: &str, kind: &'static str, replica: &Replica, words: String) {
+        self.harms.note(vec![name.into()], kind, || words + &in_topic(replica));
     }
 
     fn compare(&mut self, before: &Replica, after: &Replica) -> Result<(), Halt> {
@@ -118,13 +103,15 @@ impl Trial<'_> {
             Some(None) if before.record.abi() == 1 => initial.clone(),
             known => known.flatten().unwrap_or_default(),
         };
-        let losses = losses::between(&before.state, &after.state, [&old_initial, &initial]);
-        self.note_losses(losses, after);
-        for table in self.manifest.tables.iter().filter(|_| self.manifest.moves.is_none()) {
-            match self.probes.rewrite_rows(table, &before.state, after)? {
-                Ok(losses) => self.note_losses(losses, after),
-                Err(why) => self.note(table, after, why),
-            }
+        let (is_rust, place) = (self.manifest.moves.is_none(), in_topic(after));
+        let initials = [&old_initial, &initial];
+        let (losses, doubts) = losses::between(&before.state, &after.state, initials, is_rust);
+        self.harms.merge(losses, &place);
+        if !self.is_first {
+            self.harms.merge(self.probes.settle(&doubts, before, after)?, &place);
+        }
+        for table in self.manifest.tables.iter().filter(|_| is_rust) {
+            self.harms.merge(self.probes.rewrite_rows(table, &before.state, after)?, &place);
         }
         self.compare_rules(old.as_ref(), before, after);
 
@@ -134,11 +121,9 @@ impl Trial<'_> {
             let words = format!(
                 "the topics would share their steps, so a rule would have {has} in place of {had}"
             );
-            self.harms.insert(FEWER_STEPS.into(), words);
+            self.harms.note_once(FEWER_STEPS, &words);
         }
-        if let Some(why) = self.probes.failing_timer(before, old_module, after)? {
-            self.note(FAILING_TIMERS, after, why);
-        }
+        self.harms.merge(self.probes.failing_timers(before, old_module, after)?, &place);
         Ok(())
     }
 
@@ -157,7 +142,7 @@ impl Trial<'_> {
                 let words = format!(
                     "the stored field `{name}` would hide the method or getter of that name, unless a migration deletes it"
                 );
-                self.note(name, after, words);
+                self.note(name, "hiding", after, words);
             }
         }
         let is_list = |state: &State, name| matches!(state.field(name), Some(Field::Plain(it)) if it.starts_with('['));
@@ -167,26 +152,14 @@ impl Trial<'_> {
             let words = format!(
                 "under ABI 1 a migration would find an object in place of the array `{name}`, so build the rules with this release"
             );
-            self.note(name, after, words);
+            self.note(name, "reshaped", after, words);
         }
         let is_changed =
             |old: &Manifest| old.abi >= 2 && old.declared.migration != declared.migration;
         if !is_new_version && declared.migration.is_some() && old.is_some_and(is_changed) {
             let words =
                 "`migrate` has changed, and would not run unless `static version` is raised";
-            self.harms.insert(SKIPPED_MIGRATION.into(), words.into());
+            self.harms.note_once(SKIPPED_MIGRATION, words);
         }
-    }
-
-    fn verdict(mut self, accepted: &[String]) -> Result<(), String> {
-        self.harms.retain(|name, _| !accepted.contains(name));
-        if self.harms.is_empty() {
-            return Ok(());
-        }
-        let words = Vec::from_iter(self.harms.values().take(MOST_EXPLAINED).cloned()).join("; ");
-        let names = Vec::from_iter(self.harms.into_keys()).join(",");
-        Err(format!(
-            "{words}. Mend the rules or their migration. If that is what you want, activate with `accept`, as in `--accept {names}`"
-        ))
     }
 }

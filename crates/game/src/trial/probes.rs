@@ -6,7 +6,9 @@ use murmuration_module::{
     Entry, Failure, Field, Limits, Manifest, ModuleId, Ran, Shape, State, Verdict,
 };
 
-use super::losses::{self, Losses};
+use super::FAILING_TIMERS;
+use super::harms::Harms;
+use super::losses::{self, Doubt};
 use crate::allowance::RESULT_BYTE_STEPS;
 use crate::library::{Call, Halt, Library, Rule};
 use crate::record::{Kind, key};
@@ -25,6 +27,9 @@ const SLACK: f64 = 1.25;
 const TIMER_STEPS: u64 = 3_000_000_000;
 /// Timers that are bare numbers all look like kinds of their own.
 const MOST_KINDS: usize = 32;
+/// The migration is run again for so many doubts in each topic, and for about a second in all.
+const MOST_DOUBTS: usize = 32;
+const DOUBT_STEPS: u64 = 3_000_000_000;
 
 pub(super) struct Probes<'a> {
     library: &'a mut Library,
@@ -32,6 +37,7 @@ pub(super) struct Probes<'a> {
     manifest: &'a Manifest,
     initials: BTreeMap<ModuleId, Option<State>>,
     timer_steps: u64,
+    doubt_steps: u64,
 }
 
 fn failure(ran: &Ran) -> Option<&str> {
@@ -41,9 +47,31 @@ fn failure(ran: &Ran) -> Option<&str> {
     }
 }
 
+/// A failure's words without its place in the source, or any other number, which a patch may well have changed.
+fn cause(words: &str) -> String {
+    let words = match words.split_once(".rs:") {
+        Some((_, rest)) => rest,
+        None => words.rsplit_once(" at ").map_or(words, |it| it.0),
+    };
+    words.replace(|it: char| it.is_ascii_digit(), "")
+}
+
+/// The method or the variant that a timer names. One that is a bare value is its own kind.
+fn kind_of(call: &str) -> &str {
+    let first = call.split([',', ':']).next().unwrap_or(call);
+    first.trim_matches(['[', ']', '{', '}', '"'])
+}
+
 impl<'a> Probes<'a> {
     pub fn new(library: &'a mut Library, module: ModuleId, manifest: &'a Manifest) -> Self {
-        Self { library, module, manifest, initials: BTreeMap::new(), timer_steps: 0 }
+        Self {
+            library,
+            module,
+            manifest,
+            initials: BTreeMap::new(),
+            timer_steps: 0,
+            doubt_steps: 0,
+        }
     }
 
     /// There is none if the module is lost.
@@ -128,6 +156,40 @@ impl<'a> Probes<'a> {
         Ok(None)
     }
 
+    /// A value has not moved if the migration gives the same state with another value in its place.
+    pub fn settle(
+        &mut self,
+        doubts: &[Doubt],
+        before: &Replica,
+        after: &Replica,
+    ) -> Result<Harms, Halt> {
+        let mut harms = Harms::default();
+        // Under ABI 1 the migration had a state of another shape.
+        if doubts.is_empty() || self.manifest.abi == 1 || self.doubt_steps > DOUBT_STEPS {
+            return Ok(harms);
+        }
+        let mut deleted = before.record.declared();
+        deleted.retain(|it| before.state.field(it).is_none());
+        let migrate = |probes: &mut Self, mut state: State| {
+            let rule =
+                Rule::Migrate { from: before.head.version, deleted: &deleted, inherited: None };
+            let ran = probes.run((probes.module, &mut state), (rule, 0), after, Limits::LARGE)?;
+            probes.doubt_steps += ran.steps;
+            Ok::<_, Halt>((ran.verdict == Verdict::Taken).then_some(state))
+        };
+        let Some(usual) = migrate(self, before.state.clone())? else { return Ok(harms) };
+        for doubt in doubts.iter().take(MOST_DOUBTS) {
+            let Some(varied) = doubt.vary(&before.state) else { continue };
+            if migrate(self, varied)?.is_some_and(|it| it.changed(&usual).next().is_none()) {
+                doubt.confirm(&mut harms);
+            }
+            if self.doubt_steps > DOUBT_STEPS {
+                break;
+            }
+        }
+        Ok(harms)
+    }
+
     /// What the rows that a migration in Rust has left alone would lose once a rule writes them. A table that is
     /// given as a plain object is read and written whole.
     pub fn rewrite_rows(
@@ -135,11 +197,11 @@ impl<'a> Probes<'a> {
         table: &str,
         before: &State,
         after: &Replica,
-    ) -> Result<Result<Losses, String>, Halt> {
+    ) -> Result<Harms, Halt> {
         let is_kept = |(row, json): &(_, &str)| before.row(table, AsRef::as_ref(row)) == Some(json);
         let (mut rows, nothing) =
             (after.state.rows(table).filter(is_kept).peekable(), State::default());
-        let mut rest = after.state.clone();
+        let (mut rest, mut harms) = (after.state.clone(), Harms::default());
         rest.delete(table, None);
         while rows.peek().is_some() {
             let mut part = String::new();
@@ -159,31 +221,32 @@ impl<'a> Probes<'a> {
                 after,
                 Limits::LARGE,
             )?;
-            if let Some(words) = failure(&ran) {
-                return Ok(Err(format!("some rows of `{table}` could not be used, since {words}")));
-            }
-            let losses = losses::between(&given, &written, [&nothing; 2]);
-            if !losses.is_empty() {
-                return Ok(Ok(losses));
+            match failure(&ran) {
+                Some(words) => harms.note(vec![table.into()], "unusable", || {
+                    format!("some rows of `{table}` could not be used, since {words}")
+                }),
+                None => harms.merge(losses::between(&given, &written, [&nothing; 2], true).0, ""),
             }
         }
-        Ok(Ok(Losses::new()))
+        Ok(harms)
     }
 
-    /// Tells of a waiting timer that would fail if it came due now, and would not under the `old` module.
-    pub fn failing_timer(
+    /// Tells of the waiting timers that would fail if they came due now. One may need what only comes later, such as a
+    /// showdown's values, so it is excused if it fails for the same cause under the `old` module.
+    pub fn failing_timers(
         &mut self,
         before: &Replica,
         old: Option<ModuleId>,
         after: &Replica,
-    ) -> Result<Option<String>, Halt> {
-        let (mut kinds, record) = (BTreeSet::new(), &before.record);
+    ) -> Result<Harms, Halt> {
+        let (mut kinds, mut harms, record) = (BTreeSet::new(), Harms::default(), &before.record);
         for kind in [Kind::Timer, Kind::Backlog, Kind::Wish] {
             // Each key ends with the serial number, and a wish begins with its timer.
             for (id, bytes) in record.under::<16>(&key(kind, &[])) {
                 let Ok(timer) = postcard::from_bytes::<Timer>(bytes) else { continue };
-                let name = timer.json.split(|it| b",:".contains(it)).next().map(<[u8]>::to_vec);
-                let is_new_kind = kinds.len() < MOST_KINDS && kinds.insert(name);
+                let call = String::from_utf8_lossy(&timer.json);
+                let name = kind_of(&call);
+                let is_new_kind = kinds.len() < MOST_KINDS && kinds.insert(name.to_owned());
                 if self.timer_steps > TIMER_STEPS && !is_new_kind {
                     continue;
                 }
@@ -216,16 +279,15 @@ impl<'a> Probes<'a> {
                     Ok::<_, Halt>(words.map(String::from))
                 };
                 if let Some(words) = fails(after.module(), after)?
-                    && !old.is_some_and(|it| matches!(fails(it, before), Ok(Some(_))))
+                    && !old.is_some_and(|it| matches!(fails(it, before), Ok(Some(it)) if cause(&it) == cause(&words)))
                 {
-                    let call = String::from_utf8_lossy(&timer.json);
-                    return Ok(Some(format!(
-                        "a timer such as the waiting {call:.200} would fail and be lost: {words}"
-                    )));
+                    harms.note(vec![FAILING_TIMERS.into(), name.into()], "failing", || {
+                        format!("the waiting {call:.200} would fail and be lost: {words:.300}")
+                    });
                 }
             }
         }
-        Ok(None)
+        Ok(harms)
     }
 }
 
