@@ -171,16 +171,20 @@ mod tests {
 
     #[test]
     fn moves_do_not_wait_for_a_slow_disk_and_share_its_syncs() {
-        let (mut outbox, handle) = open();
-        let gate = lock(&handle.gate);
-        (0..2_000).for_each(|_| _ = outbox.push(Body::Move("1".into())).unwrap());
-        assert_eq!(outbox.envelopes_from(0, 4_096), []);
-        drop(gate);
-        while outbox.envelopes_from(0, 4_096).len() < 2_000 {
-            std::thread::yield_now();
+        // Moves from before the game was ready need one more sync, for the entry that releases them.
+        for (is_sending, most_syncs) in [(true, 2), (false, 3)] {
+            let (mut outbox, handle) = open();
+            outbox.is_sending = is_sending;
+            let gate = lock(&handle.gate);
+            (0..2_000).for_each(|_| _ = outbox.push(Body::Move("1".into())).unwrap());
+            assert_eq!(outbox.envelopes_from(0, 4_096), []);
+            drop(gate);
+            while outbox.envelopes_from(0, 4_096).len() < 2_000 {
+                std::thread::yield_now();
+            }
+            assert!(lock(&handle.disk).syncs <= most_syncs);
+            assert_eq!(survivors(&handle).len(), 2_000);
         }
-        assert!(lock(&handle.disk).syncs <= 2);
-        assert_eq!(survivors(&handle).len(), 2_000);
     }
 
     #[test]
