@@ -19,5 +19,5 @@ Leaving suggestions out of `mostly_arrived` takes three lines. The run then has 
 
 ## What the tests do about it
 
-No limit, seed or excuse has changed. A scenario can name its `ledger_version`, and the first four tests name version 3, in which each is the run that it has always been, and passes. A world stays in that version until all of its peers are updated.
+No limit, seed or excuse has changed. A scenario can name its `ledger_version`, and the first four tests name version 3, in which each has the lots that it had, and passes. A world stays in that version until its peers are updated, but every new world has version 4, for which this checks less than before.
 The same four seeds in version 4 are new runs, and stand beside them as expected failures with bounds, so that they are not forgotten. Their cure should delete the pair and keep one test in the newest version.

@@ -15,3 +15,5 @@ To wait in the core, with the flag `leaving` up, was rejected unbuilt. The other
 **Cost.** A leave can take a minute longer, and takes up to 3 s longer just after a download, or 8 s just after a newcomer has skipped. The peer still takes events meanwhile. The shipped unit now allows 90 s.
 
 **What is left.** A leaver does not know whether others hold its state. So it says nothing if nobody is fetching, as when only a server with no game stays.
+
+An independent model that tested this fix also found that a leaver forgets a friend whose line drops for 4 s in the middle of a fetch, and exits with 0. It cannot tell 3 s with no chunk from a fetch that has ended. Counting only the time in which it hears from that peer would cure it. The test is `known_issue_a_leaver_forgets_a_taker…`.

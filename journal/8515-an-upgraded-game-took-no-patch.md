@@ -8,4 +8,6 @@
 
 **Fix.** The call that marks the directory as a module's also ends the claim (`Node::note_module_game`).
 
+A first cure claimed version 4 in its place, which kept a peer that knows a later one from saying so. `years.rs` caught that.
+
 **Test.** `a_world_stays_open_to_the_earlier_release_until_its_game_has_come_across` no longer restarts the host before it expects the newest version.

@@ -1045,3 +1045,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [8514](8514-outcomes-from-before-the-update.md) After the update, a repeated move had no outcome
 - [8515](8515-an-upgraded-game-took-no-patch.md) An upgraded game took no patch until every player had restarted
 - [8520](8520-what-rebuilt-rules-cost.md) What rules that are built again cost, and what stays open
+- [8521](8521-a-delay-hid-a-missing-seat.md) A delay hid a missing seat from four tests

@@ -30,7 +30,7 @@ static class Repairs
             guest.Ticket = ann.Ticket;
             using (var bob = new Peer(guest))
             {
-                Until(() => bob.Status.State == State.Live && !bob.Status.Reason.Contains("its seat"));
+                Until(() => bob.Status.Cause == Cause.Publishing);
                 ann.Dispose();
                 GoOnAlone(bob, "lost");
                 guest.Place = bob.Status.Place;

@@ -22,7 +22,8 @@ async function enter(t: TestContext, world: string, dataDir: string, contact?: s
   const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", ...how });
   t.after(() => peer.stop());
   await peer.live();
-  await waitUntil(async () => !(await peer.status()).reason.includes("its seat"));
+  // On a busy machine, `delayed` can hide that it has no seat yet.
+  await waitUntil(async () => !["awaiting_seat", "delayed"].includes((await peer.status()).cause));
   return peer;
 }
 

@@ -35,7 +35,7 @@ def enter(folder: Path, name: str, contact: str | None = None) -> Peer:
         create_world(world, round_ms=25)
     peer = Peer(world, folder / name, found=not contact, join=contact or (), listen=HERE)
     peer.wait_until_live(120)
-    wait_until(lambda: "its seat" not in peer.status().reason)
+    wait_until(lambda: peer.status().cause not in ("awaiting_seat", "delayed"))
     return peer
 
 

@@ -16,7 +16,9 @@ static MurmurationPeer *start_live(MurmurationOptions options) {
   MurmurationStatus status;
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_OK);
   while (!murmuration_status(peer, &status) && status.state != MURMURATION_STATE_LIVE) nap();
-  while (!murmuration_status(peer, &status) && strstr(status.reason, "its seat")) nap();
+  while (!murmuration_status(peer, &status) &&
+         (status.cause == MURMURATION_CAUSE_AWAITING_SEAT || status.cause == MURMURATION_CAUSE_DELAYED))
+    nap();
   return peer;
 }
 

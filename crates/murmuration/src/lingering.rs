@@ -52,3 +52,14 @@ fn a_leaver_waits_a_bounded_time_and_only_for_those_who_had_begun() {
     lingering.review([late].into_iter());
     assert!(lingering.next_look(now).is_none() && !lingering.has_unfinished());
 }
+
+#[cfg(test)]
+#[test]
+#[should_panic(expected = "it has been forgotten")]
+fn known_issue_a_leaver_forgets_a_taker_whose_line_drops_for_a_few_seconds() {
+    let friend = PeerId([1; 32]);
+    let mut lingering = Lingering::new(Instant::now(), [friend].into_iter());
+    lingering.review(std::iter::empty());
+    lingering.review([friend].into_iter());
+    assert!(lingering.has_unfinished(), "it has been forgotten");
+}
