@@ -1046,3 +1046,8 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [8515](8515-an-upgraded-game-took-no-patch.md) An upgraded game took no patch until every player had restarted
 - [8520](8520-what-rebuilt-rules-cost.md) What rules that are built again cost, and what stays open
 - [8521](8521-a-delay-hid-a-missing-seat.md) A delay hid a missing seat from four tests
+- [8800](8800-a-renamed-closing-rule.md) A patch renamed a showdown's closing rule, and the deposits were lost
+- [8801](8801-an-acceptance-covered-unnamed-losses.md) Accepting the loss that a refusal named accepted others too
+- [8802](8802-slips-that-passed-the-trial.md) Ordinary slips of a migration passed the trial
+- [8803](8803-what-the-trial-still-misses.md) What the trial still gets wrong
+- [8804](8804-a-test-miscounted-the-outboxs-syncs.md) A test miscounted the outbox's syncs
