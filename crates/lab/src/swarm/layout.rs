@@ -54,6 +54,11 @@ impl Layout {
         self.machine
     }
 
+    /// Every machine's real address.
+    pub fn hosts(&self) -> &[IpAddr] {
+        &self.hosts
+    }
+
     /// Whether this machine runs the peer.
     pub fn is_local(&self, peer: PeerIx) -> bool {
         self.placement[peer as usize] == self.machine

@@ -30,6 +30,7 @@ mod router;
 mod scribe;
 mod stage;
 mod status;
+mod tunnel;
 
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::PathBuf;

@@ -3,7 +3,7 @@
 //! The router takes each packet from the `namespace`'s TUN device, asks the simulator's [`Link`]
 //! what becomes of it, holds it for that long, and hands it back to the kernel. So
 //! handshakes and signs of life are delayed, lost and queued like everything else, and upload
-//! is counted on the wire. A packet for another machine's peer goes through a UDP tunnel to the
+//! is counted on the wire. A packet for another machine's peer goes through the `tunnel` to the
 //! router there, which applies the downlink.
 //!
 //! The router works in ticks, since waking for every packet takes the cores from the peers. A
@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,7 @@ use anyhow::Context;
 
 use super::layout::Layout;
 use super::namespace;
+use super::tunnel::{Bundles, Tunnel};
 use crate::history::Sent;
 use crate::link::{Fate, Link, Network, OtherTally, Site};
 use crate::schedule::{InForce, Micros, PeerIx, Schedule};
@@ -37,7 +38,6 @@ const BATCH_PACKETS: usize = 256;
 const TICKS_PER_HOP: u64 = 10;
 const SHORTEST_TICK_US: Micros = 100;
 const LONGEST_TICK_US: Micros = 1_000;
-const TUNNEL_BUFFER_BYTES: usize = 8 << 20;
 const UDP: u8 = 17;
 
 /// Carries the packets of one machine's peers.
@@ -83,9 +83,9 @@ struct Access {
 struct Lane {
     router: Arc<Router>,
     queue: File,
-    /// The socket to the other machines, and the port that they all use.
-    tunnel: Option<Arc<(UdpSocket, u16)>>,
-    /// The packets on their way, by the millisecond in which they are due. One heap of them all is slow.
+    tunnel: Option<Arc<Tunnel>>,
+    bundles: Bundles,
+    /// The packets on their way to this machine's peers, by the millisecond in which they are due. One heap of them all is slow.
     distant: BTreeMap<u64, Vec<Reverse<Held>>>,
     /// Those whose millisecond has begun, or that wait in a downlink.
     held: BinaryHeap<Reverse<Held>>,
@@ -107,7 +107,8 @@ impl Router {
     /// Moves this process into the namespace, and routes for the rest of its life. Call it before
     /// any thread is started.
     pub fn start(schedule: &Schedule, layout: &Layout) -> anyhow::Result<Arc<Self>> {
-        let tunnel = layout.tunnel().map(open_tunnel).transpose()?.map(Arc::new);
+        let tunnel = layout.tunnel().map(|at| Tunnel::open(at, layout.hosts()).map(Arc::new));
+        let tunnel = tunnel.transpose()?;
         let lanes = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_LANE);
         // After the peers comes one endpoint for each machine's clients.
         let (count, own) = (
@@ -148,8 +149,9 @@ impl Router {
             lateness: Mutex::default(),
         });
         for queue in queues {
-            let (tunnel, (distant, held)) = (tunnel.clone(), Default::default());
-            let lane = Lane { router: router.clone(), queue, tunnel, distant, held, serial: 0 };
+            let (tunnel, (bundles, distant, held)) = (tunnel.clone(), Default::default());
+            let lane =
+                Lane { router: router.clone(), queue, tunnel, bundles, distant, held, serial: 0 };
             std::thread::Builder::new().name("router".into()).spawn(move || {
                 _ = rustix::process::setpriority_process(None, LANE_NICENESS);
                 // A lane that died quietly would look like a cut that nobody injected.
@@ -239,6 +241,11 @@ impl Access {
 }
 
 impl Lateness {
+    /// Adds a packet that was this late.
+    pub fn note(&mut self, late_us: u64) {
+        self.add(Self { packets: 1, total_us: late_us, worst_us: late_us });
+    }
+
     /// Adds other packets to these.
     pub fn add(&mut self, other: Self) {
         self.packets += other.packets;
@@ -265,7 +272,13 @@ impl Lane {
             let Some(length) = unless_empty(self.queue.read(buffer))? else { return Ok(count) };
             let Some((from, to)) = self.router.ends(&buffer[..length]) else { continue };
             for due in self.router.send(from, to, length).arrivals() {
-                self.hold(due.saturating_sub(self.router.tick_us), to, &buffer[..length]);
+                let (due, packet) = (due.saturating_sub(self.router.tick_us), &buffer[..length]);
+                match (&self.router.peers[to as usize].place, &self.tunnel) {
+                    (&Place::Elsewhere(host), Some(tunnel)) => {
+                        self.bundles.add(tunnel, self.router.now(), host, (due, packet))
+                    }
+                    _ => self.hold(due, to, packet),
+                }
             }
         }
         Ok(BATCH_PACKETS)
@@ -274,12 +287,13 @@ impl Lane {
     /// Takes a batch of what other machines' routers have passed on, and returns its size.
     fn read_tunnel(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         for count in 0..BATCH_PACKETS {
-            let Some((tunnel, _)) = self.tunnel.as_deref() else { return Ok(0) };
-            let Some(length) = unless_empty(tunnel.recv(buffer))? else { return Ok(count) };
-            if let Some((_, to)) = self.router.ends(&buffer[..length])
-                && matches!(self.router.peers[to as usize].place, Place::Here(_))
-            {
-                self.hold(self.router.now(), to, &buffer[..length]);
+            let Some(tunnel) = &self.tunnel else { return Ok(0) };
+            let Some(bundle) = unless_empty(tunnel.receive(buffer))? else { return Ok(count) };
+            let now = self.router.now();
+            for (early_us, packet) in bundle {
+                if let Some((_, to)) = self.router.ends(packet) {
+                    self.hold(now.saturating_add(early_us), to, packet);
+                }
             }
         }
         Ok(BATCH_PACKETS)
@@ -295,6 +309,9 @@ impl Lane {
     /// Moves on every packet that is due.
     fn release(&mut self) -> io::Result<()> {
         let (now, mut lateness) = (self.router.now(), Lateness::default());
+        if let Some(tunnel) = &self.tunnel {
+            lateness = self.bundles.release(tunnel, now, self.router.tick_us);
+        }
         while let Some(soon) = self.distant.first_entry().filter(|it| *it.key() <= now / 1000) {
             self.held.extend(soon.remove());
         }
@@ -312,31 +329,16 @@ impl Lane {
                     continue;
                 }
                 Place::Here(_) => self.queue.write_all(&held.packet)?,
-                Place::Elsewhere(host) => {
-                    let (tunnel, port) = self.tunnel.as_deref().expect("several machines have one");
-                    // What the real network refuses is packet loss like any other.
-                    let _ = tunnel.send_to(&held.packet, (*host, *port));
-                }
+                Place::Elsewhere(_) => continue,
             }
-            let late_us = (now - held.due).saturating_sub(self.router.tick_us);
-            lateness.add(Lateness { packets: 1, total_us: late_us, worst_us: late_us });
+            lateness.note((now - held.due).saturating_sub(self.router.tick_us));
         }
         lock(&self.router.lateness).add(lateness);
         Ok(())
     }
 }
 
-fn open_tunnel(address: SocketAddr) -> anyhow::Result<(UdpSocket, u16)> {
-    let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-    socket.set_nonblocking(true)?;
-    // Only root may pass the system's limit.
-    rustix::net::sockopt::set_socket_recv_buffer_size_force(&socket, TUNNEL_BUFFER_BYTES).or_else(
-        |_| rustix::net::sockopt::set_socket_recv_buffer_size(&socket, TUNNEL_BUFFER_BYTES),
-    )?;
-    Ok((socket, address.port()))
-}
-
-fn unless_empty(read: io::Result<usize>) -> io::Result<Option<usize>> {
+fn unless_empty<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     match read {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
             Ok(None)
