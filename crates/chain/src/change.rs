@@ -256,6 +256,14 @@ impl Application {
 /// A hash picks one of these for a recovery. Names stay under 2⁵³, which JSON carries exactly, until 2109.
 const NAMES_PER_MS: u64 = 2048;
 
+impl HistoryId {
+    /// When the owner signed the recovery that began it, or later if the owner's clock had gone back.
+    #[doc(hidden)]
+    pub fn signed(self) -> Date {
+        Date(self.0 / NAMES_PER_MS)
+    }
+}
+
 /// The owner's signed order to one peer to go on from its history, with some of the members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
@@ -284,7 +292,7 @@ impl Recovery {
     pub fn sign(world: &World, owner: &Identity, roll: &Roll, now: Date) -> Self {
         // It stands over every recovery that the peer knows of, even if the owner's clock has gone back.
         // Two that are signed after the same one still get two names, the later one the greater.
-        let latest = roll.latest_history.0 / NAMES_PER_MS;
+        let latest = roll.latest_history.signed().0;
         let date = if now.0 > latest { now.0 } else { latest + 1 + now.0 / 1000 };
         let hash = blake3::hash(&pack(&(now, roll.caller, roll.head, roll.chain)));
         let lot = u64::from_le_bytes(prefix(hash.as_bytes())) % NAMES_PER_MS;

@@ -15,6 +15,7 @@
 //! A world that needs no certificates still honours revocations, which ban a key, and a later certificate, which
 //! lifts the ban.
 
+mod bans;
 mod calendar;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::bans::Bans;
 use self::calendar::{Calendar, MOST_UNDONE};
 pub use crate::types::Barred;
 use crate::types::{
@@ -32,9 +34,6 @@ use crate::types::{
 
 /// How wrong a clock may be and still pass for right. A wrong time zone is within this.
 const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
-
-/// How many of the latest certificates are remembered, so that a ban of a player who is away can cover them.
-const LATEST_CERTIFICATES: usize = 64;
 
 /// How long members have to get certificates, once their world has come to need them.
 pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
@@ -61,6 +60,8 @@ pub struct Gate {
     /// The players whose certificates have the latest dates, and so any that are dated ahead. From version 2.
     #[serde(skip)]
     pub(crate) latest_certificates: Arc<BTreeMap<PeerId, Date>>,
+    #[serde(skip)]
+    pub(crate) bans: Bans,
     /// Never set in a ledger's own gate.
     #[serde(skip)]
     leeway: Leeway,
@@ -113,6 +114,7 @@ impl Gate {
             grace: None,
             calendar: Calendar::default(),
             latest_certificates: Arc::default(),
+            bans: Bans::default(),
             leeway: Leeway::default(),
             version: LedgerVersion::V0,
         }
@@ -258,19 +260,6 @@ impl Gate {
         self.outdate_bans(player, issued);
     }
 
-    /// A ban of this player must have this date from now on, or a later one.
-    pub(crate) fn outdate_bans(&mut self, player: PeerId, date: Date) {
-        if self.version >= LedgerVersion::V2 && date > self.certified_by(player) {
-            let latest = Arc::make_mut(&mut self.latest_certificates);
-            latest.insert(player, date);
-            if latest.len() > LATEST_CERTIFICATES
-                && let Some((&earliest, _)) = latest.iter().min_by_key(|it| it.1)
-            {
-                latest.remove(&earliest);
-            }
-        }
-    }
-
     fn has_calendar(&self) -> bool {
         self.certified && self.version >= LedgerVersion::V1
     }
@@ -343,14 +332,6 @@ impl Gate {
         self.revoked.get(&player).map(|it| it.through)
     }
 
-    /// No certificate that it has let in for a player is dated later than this.
-    #[doc(hidden)]
-    pub fn certified_by(&self, player: PeerId) -> Date {
-        let latest = &self.latest_certificates;
-        let forgotten = || latest.values().min().filter(|_| latest.len() >= LATEST_CERTIFICATES);
-        latest.get(&player).or_else(forgotten).copied().unwrap_or_default()
-    }
-
     /// The same gate for a transport.
     #[doc(hidden)]
     pub fn with(&self, leeway: Leeway) -> Self {
@@ -368,6 +349,9 @@ impl Gate {
             let since = if is_listed { self.date } else { Date(0) };
             let revoked = Revoked { through: revocation.issued, since };
             Arc::make_mut(&mut self.revoked).insert(revocation.player, revoked);
+            if self.version >= LedgerVersion::V4 {
+                Arc::make_mut(&mut self.bans.signed).insert(revocation.player, *revocation);
+            }
         }
         counts
     }
@@ -396,6 +380,7 @@ impl Gate {
         }
         if self.certified && !self.revoked.values().all(needed) {
             Arc::make_mut(&mut self.revoked).retain(|_, revoked| needed(revoked));
+            Arc::make_mut(&mut self.bans.signed).retain(|it, _| self.revoked.contains_key(it));
         }
     }
 }

@@ -398,6 +398,9 @@ impl Ledger {
             }
             checkpoints.push_back(id);
         }
+        if self.version() == LedgerVersion::V3 && self.versions.of(round) == LedgerVersion::V4 {
+            self.gate.note_forgotten();
+        }
         self.versions.begin(round);
         self.gate.follow(self.version());
         #[cfg(feature = "lab")]

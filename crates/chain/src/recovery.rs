@@ -90,7 +90,7 @@ pub enum Rejected {
     DatedAhead,
     /// A ban would not void a certificate of this date.
     #[error(
-        "the player has, or may have, a certificate that is dated after this ban, or the ban was refused before; \
+        "the player has, or may have, a certificate that is dated after this ban, or the ban was refused before or is older than a recovery; \
          ban it with `murmuration world ban --data`, or sign again with --through-ms {}", .0.0
     )]
     CertifiedLater(Date),

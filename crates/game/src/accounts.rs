@@ -66,9 +66,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether it would take a ban. From ABI 2 on that is any, since a key may show its old certificate only later,
+    /// but none that is older than the last recovery, which may have given it up.
+    pub fn needs(&self, ban: &Revocation) -> bool {
+        let applies = match self.record.abi() {
+            ..2 => self.record.name(ban.player).is_some(),
+            _ => ban.issued >= self.head.history.unwrap_or_default().signed(),
+        };
+        applies && self.record.is_news(ban.player, ban.into())
+    }
+
     /// The key loses its account when it next joins or publishes, so it leaves under the name that it joined with.
     pub fn ban(&mut self, stage: &Stage, sender: PeerId, ban: &Revocation) {
-        if self.record.needs(ban) {
+        if self.needs(ban) {
             self.charge(Some(sender), SIGNATURE_STEPS);
             if ban.is_authentic(&stage.world.id(), stage.world.owner) {
                 self.record.put_standing(ban.player, ban.into());

@@ -24,7 +24,7 @@ pub(crate) enum Body {
     Account(Box<AccountProof>, #[serde(skip)] Option<Box<Certificate>>),
     /// A certificate that names none.
     NoAccount(Box<Certificate>),
-    /// The owner's ban of a key that has an account. Any player may pass it on.
+    /// The owner's ban of a key. Any player may pass it on.
     Ban(Box<Revocation>),
 }
 

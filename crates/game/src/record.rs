@@ -186,11 +186,6 @@ impl Record {
         self.standing(player).is_none_or(|it| it < standing)
     }
 
-    /// Whether a ban would void an account.
-    pub fn needs(&self, ban: &Revocation) -> bool {
-        self.name(ban.player).is_some() && self.is_news(ban.player, ban.into())
-    }
-
     /// The number of a player's last move, or zero.
     #[cfg(feature = "member")]
     pub fn last_move(&self, player: PeerId) -> u64 {

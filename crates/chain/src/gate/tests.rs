@@ -103,3 +103,30 @@ fn a_revocation_voids_what_was_issued_before_it_and_only_the_owner_can_sign_one(
     assert_eq!(gate.admits(PLAYER, Some(&sign(10))), Err(Barred::Revoked));
     assert_eq!(gate.admits(PLAYER, Some(&sign(21))), Ok(()));
 }
+
+/// A gate in which so many other players have used certificates of the dates from 1 up.
+fn after_logins(version: LedgerVersion, count: u64) -> Gate {
+    let mut gate = Gate::new(&world().0);
+    gate.follow(version);
+    for date in 1..=count {
+        gate.note_certificate(PeerId(blake3::hash(&date.to_le_bytes()).into()), Date(date));
+    }
+    gate
+}
+
+#[test]
+fn no_version_forgets_how_late_a_forgotten_certificate_may_be() {
+    let mut gate = after_logins(LedgerVersion::V3, 100);
+    gate.note_forgotten();
+    gate.follow(LedgerVersion::V4);
+    assert_eq!(gate.certified_by(PLAYER), Date(37));
+    let dates = [4096, 4100].map(|it| after_logins(LedgerVersion::V4, it).certified_by(PLAYER));
+    assert_eq!(dates, [Date(0), Date(4)]);
+}
+
+#[test]
+#[should_panic(expected = "an earlier ban would be refused")]
+fn known_issue_a_ban_must_be_signed_again_after_4097_later_certificates() {
+    let date = after_logins(LedgerVersion::V4, 4097).certified_by(PLAYER);
+    assert_eq!(date, Date(0), "an earlier ban would be refused");
+}

@@ -5,10 +5,14 @@ use crate::recovery::Rejected;
 use crate::types::{Date, LedgerVersion, PeerId, Revocation};
 
 impl Ledger {
-    /// The date that a ban must have, to void every certificate that a player is known to have.
+    /// The date that a ban must have, to void every certificate that a player is known to have. From version 4 it
+    /// must also be no older than the last recovery, which may have given it up.
     pub fn last_certified(&self, player: PeerId) -> Date {
         let listed = self.roster.find(player).and_then(|(_, it)| it.validity);
-        self.gate.certified_by(player).max(listed.map(|it| it.issued).unwrap_or_default())
+        let recovered = (self.version() >= LedgerVersion::V4).then(|| self.history().signed());
+        self.gate
+            .certified_by(player)
+            .max(listed.map(|it| it.issued).max(recovered).unwrap_or_default())
     }
 
     /// Fails if a ban leaves its player in.

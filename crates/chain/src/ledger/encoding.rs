@@ -10,6 +10,7 @@
 //! | The clients' spent keys, and the receipts' checksums | With the part before, from version 2 on. These count as some of that |
 //! | The tempo, and the members' wishes | Once there is any, which is from version 3 on. [`TEMPO_MARK`] then stands for [`CLIENTS_MARK`] |
 //! | The last naming, and the handover | With the part before, once the owner has named other voters. [`NAMING_MARK`] then stands for [`TEMPO_MARK`] |
+//! | What the gate keeps for bans | With the part before, once there is any, which is from version 4 on. [`BANS_MARK`] then stands for [`NAMING_MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
@@ -27,6 +28,7 @@ const MARK: Hash = *b"murmuration ledger, of a version";
 const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
 const TEMPO_MARK: Hash = *b"murmuration ledger, with a tempo";
 const NAMING_MARK: Hash = *b"murmuration ledger, with namings";
+const BANS_MARK: Hash = *b"murmuration ledger, keeping bans";
 
 /// Postcard stores no count, and uses this only to limit what is read. The marks and the version say what follows.
 const ELEMENTS: usize = usize::MAX;
@@ -91,7 +93,7 @@ impl Ledger {
     /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
     pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
         match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
-            Ok(((MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK, versions), _)) => {
+            Ok(((MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK | BANS_MARK, versions), _)) => {
                 versions.needed()
             }
             _ => LedgerVersion::V0,
@@ -102,7 +104,8 @@ impl Ledger {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let mut out = out.serialize_tuple(ELEMENTS)?;
-        let has_namings = self.namings != Default::default();
+        let has_bans = self.gate.bans != Default::default();
+        let has_namings = has_bans || self.namings != Default::default();
         let has_tempo =
             has_namings || self.tempo != Default::default() || self.wishes != Default::default();
         let has_clients = has_tempo
@@ -112,7 +115,8 @@ impl Serialize for Ledger {
         if self.versions != Versions::new(LedgerVersion::V0) {
             let mark = if has_clients { &CLIENTS_MARK } else { &MARK };
             let mark = if has_tempo { &TEMPO_MARK } else { mark };
-            out.serialize_element(if has_namings { &NAMING_MARK } else { mark })?;
+            let mark = if has_namings { &NAMING_MARK } else { mark };
+            out.serialize_element(if has_bans { &BANS_MARK } else { mark })?;
             out.serialize_element(&self.versions)?;
         }
         out.serialize_element(&self.world)?;
@@ -131,6 +135,9 @@ impl Serialize for Ledger {
         }
         if has_namings {
             out.serialize_element(&self.namings)?;
+        }
+        if has_bans {
+            out.serialize_element(&self.gate.bans)?;
         }
         out.end()
     }
@@ -154,7 +161,7 @@ impl<'de> Visitor<'de> for Decoder {
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
         let mark = next(&mut input)?;
         let start = match mark {
-            MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK => {
+            MARK | CLIENTS_MARK | TEMPO_MARK | NAMING_MARK | BANS_MARK => {
                 (next(&mut input)?, next(&mut input)?)
             }
             world => (Versions::new(LedgerVersion::V0), world),
@@ -163,7 +170,8 @@ impl<'de> Visitor<'de> for Decoder {
         if ledger.stores_calendar() {
             ledger.gate.calendar = next(&mut input)?;
         }
-        let has_tempo = matches!(mark, TEMPO_MARK | NAMING_MARK);
+        let has_namings = matches!(mark, NAMING_MARK | BANS_MARK);
+        let has_tempo = has_namings || mark == TEMPO_MARK;
         let has_clients = has_tempo || mark == CLIENTS_MARK;
         if has_clients && ledger.version() >= LedgerVersion::V1 {
             (ledger.clients, ledger.topics) = next(&mut input)?;
@@ -174,8 +182,11 @@ impl<'de> Visitor<'de> for Decoder {
         if has_tempo && ledger.version() >= LedgerVersion::V3 {
             (ledger.tempo, ledger.wishes) = next(&mut input)?;
         }
-        if mark == NAMING_MARK && ledger.version() >= LedgerVersion::V3 {
+        if has_namings && ledger.version() >= LedgerVersion::V3 {
             ledger.namings = next(&mut input)?;
+        }
+        if mark == BANS_MARK && ledger.version() >= LedgerVersion::V4 {
+            ledger.gate.bans = next(&mut input)?;
         }
         Ok(ledger)
     }

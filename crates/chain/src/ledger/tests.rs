@@ -5,7 +5,7 @@ use crate::change::Application;
 use crate::client_event::{ClientEvent, Key, Terms};
 use crate::parcel::ParcelId;
 use crate::types::codec::unpack;
-use crate::types::{Contact, Identity, VoteSecret, World};
+use crate::types::{Contact, Identity, Revocation, VoteSecret, World};
 use crate::version::FOLLOWERS_GRACE_ROUNDS;
 
 const SPEAKS: Change = Change::Speaks(LedgerVersion::V1);
@@ -77,10 +77,13 @@ fn a_ledger_that_has_every_optional_part_is_read_back() {
         let mut ledger = founded(version, 1);
         ledger.gate.close(Date(1), [identity(0).id()].into_iter());
         publish(&mut ledger, 0, Change::SignHeads);
-        idle(&mut ledger, CHECKPOINT_ROUNDS - 1);
+        let ban = Revocation::sign(&world(), &identity(255), identity(9).id(), Date(1));
+        publish(&mut ledger, 0, Change::Revoke(ban.into()));
+        idle(&mut ledger, CHECKPOINT_ROUNDS - 2);
         assert!(ledger.topics != TopicChain::default());
         let read = unpack(&pack(&ledger)).and_then(Ledger::validated).unwrap();
         assert_eq!(read.own_id(), ledger.own_id());
+        assert_eq!(read.gate.signed_bans().eq([&ban]), version >= LedgerVersion::V4);
     }
 }
 

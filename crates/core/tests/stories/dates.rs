@@ -205,8 +205,7 @@ fn ban_the_last_two_voters(village: &mut Village) -> (usize, OwnerCommand) {
 }
 
 #[test]
-#[should_panic(expected = "CertifiedLater")]
-fn known_issue_a_ban_that_was_signed_before_64_later_certificates_is_refused() {
+fn a_ban_is_taken_although_64_others_have_used_later_certificates() {
     let mut village = certified(&[DAY]);
     let command = ban(&village, 99, TODAY_S + 1);
     village.followers.extend(1..=64);
@@ -403,4 +402,31 @@ fn nor_does_one_that_heard_of_its_ban_from_a_follower_and_its_status_says_so() {
         assert_eq!(outcome, Err(Rejected::Barred(Barred::Revoked)), "{away_s} s, {leaves}");
         assert!(reason.contains("at another peer"), "{reason}");
     }
+}
+
+#[test]
+fn no_member_can_bring_back_a_ban_that_a_recovery_has_given_up() {
+    let mut village = open_world(0);
+    let OwnerCommand::Revoke(given_up) = ban(&village, 9, TODAY_S) else { unreachable!() };
+    village.isolate(&[1]);
+    enact(&mut village, 0, &OwnerCommand::Revoke(given_up)).unwrap();
+    village.run(3.0);
+    let is_banned = |peer: &mut Peer, _| peer.gate().has_revoked(&given_up);
+    assert!(village.with(0, is_banned));
+    [0, 2].into_iter().for_each(|it| village.cut_power(it));
+    village.run(5.0);
+    crate::owner::recover(&mut village, 1);
+    village.with(1, |peer, now| peer.publish_change(now, Change::Revoke(given_up.into())));
+    village.run(3.0);
+    assert!(!village.with(1, is_banned));
+
+    let Err(Rejected::CertifiedLater(date)) =
+        enact(&mut village, 1, &OwnerCommand::Revoke(given_up))
+    else {
+        panic!("the owner is not told to sign again")
+    };
+    let anew = Revocation::sign(&village.world, &identity(OWNER), given_up.player, date);
+    enact(&mut village, 1, &OwnerCommand::Revoke(anew)).unwrap();
+    village.run(3.0);
+    assert!(village.with(1, is_banned));
 }

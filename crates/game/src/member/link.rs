@@ -36,6 +36,8 @@ const RETRY: Duration = Duration::from_millis(100);
 const BANS_EVERY: Duration = Duration::from_millis(500);
 /// About so many members pass on a ban at each try, however large the world is.
 const MESSENGERS: u64 = 8;
+/// And each passes on so many at most, since a patch can make every past ban news in every topic.
+const BANS_AT_ONCE: usize = 16;
 /// How many of its snapshots' positions it remembers, which is enough for a long replay.
 const POSITIONS_KEPT: usize = 4096;
 
@@ -242,18 +244,16 @@ impl Member {
         })
     }
 
-    /// Shows the games any ban that takes an account from a key.
+    /// Shows the games any ban that they need.
     fn pass_on_bans(&self, game: &Game) {
         let bans = self.node.bans();
         let dice = || getrandom::u64().expect("the operating system provides random bytes");
         if bans.is_empty() || dice() % self.node.status().members.max(1) as u64 > MESSENGERS {
             return;
         }
-        for replica in &game.replicas {
-            for ban in bans.iter().filter(|it| replica.record.needs(it)) {
-                self.node
-                    .insist_on(replica.topic.clone(), wrap(Turn::ANY, &Body::Ban((*ban).into())));
-            }
+        let pairs = game.replicas.iter().flat_map(|it| bans.iter().map(move |ban| (it, ban)));
+        for (replica, ban) in pairs.filter(|(it, ban)| it.needs(ban)).take(BANS_AT_ONCE) {
+            self.node.insist_on(replica.topic.clone(), wrap(Turn::ANY, &Body::Ban((*ban).into())));
         }
     }
 }

@@ -251,8 +251,7 @@ fn an_undated_proof_names_an_account_and_does_not_bring_it_back_after_a_ban() {
 }
 
 #[test]
-#[should_panic(expected = "it has its old account")]
-fn known_issue_a_key_that_never_showed_its_undated_proof_shows_it_after_a_ban() {
+fn nor_does_a_key_get_it_that_first_shows_its_proof_after_the_ban() {
     let mut game = Room::new().0;
     ban(&mut game, 2);
     assert!(!shows_undated_proof(&mut game, 3), "it has its old account");

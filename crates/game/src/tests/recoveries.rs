@@ -277,14 +277,24 @@ fn a_naming_counts_after_a_recovery_only_if_it_was_signed_before() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the ban has counted again")]
-fn known_issue_a_given_up_ban_takes_a_players_account() {
-    let mut ann = Device::new(1, Some("ann"), Outbox::default(), &Device::begin(&PAYING[0]));
+/// Whether a ban of this date takes an account, in the history of a recovery that was signed at 3 ms.
+fn ban_counts(module: &Bytes, issued: Date) -> bool {
+    let mut ann = Device::new(1, Some("ann"), Outbox::default(), &Device::begin(module));
     let id = ann.player.id;
     ann.send(Duration::ZERO).into_iter().for_each(|it| ann.apply(id, 0, it));
-    let ban = Revocation::sign(&ann.player.world, &OWNER, id, Date(2));
-    ann.history = 7;
+    let ban = Revocation::sign(&ann.player.world, &OWNER, id, issued);
+    ann.history = 3 * 2048 + 7;
     ann.apply(PeerId([2; 32]), 0, wrap(Turn::ANY, &Body::Ban(ban.into())));
-    assert!(!ann.record().has_void_account(id), "the ban has counted again");
+    ann.record().has_void_account(id)
+}
+
+#[test]
+fn a_ban_counts_only_if_it_is_no_older_than_the_last_recovery() {
+    assert_eq!([2, 3].map(|it| ban_counts(&PAYING[0], Date(it))), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the ban has counted again")]
+fn known_issue_a_given_up_ban_takes_a_players_account_under_rules_of_abi_1() {
+    assert!(!ban_counts(&of_abi_1(&PAYING[0]), Date(2)), "the ban has counted again");
 }

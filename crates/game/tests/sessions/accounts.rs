@@ -82,6 +82,31 @@ fn a_ban_takes_the_account_from_a_key_that_never_shows_its_new_certificate() {
 }
 
 #[test]
+fn so_does_a_ban_that_no_session_has_seen_before_a_restart() {
+    let world = certified();
+    let mut ann: Player = world.start("ann", None);
+    let mut bob =
+        start(world.options("bob", Some(ann.node())), certify(&world, "bob", Some("cat")));
+    bob.pay([1]);
+    until!(ann, bob => bob.game.unsettled() == 0 && ann.game.state().payments() == 1);
+    let key = bob.node().id();
+    bob.node().leave().wait().unwrap();
+    drop(bob);
+    ann.crash();
+    let node = Node::start(world.options("ann", None)).unwrap();
+    until!(=> node.ban(&world.owner, key).wait().is_ok());
+    let before = node.status().position;
+    node.stop().wait();
+    drop(node);
+
+    let mut ann: Player = world.start("ann", None);
+    until!(ann => ann.game.position() > before);
+    let mut options = world.options("bob", Some(ann.node()));
+    options.certificate = certify(&world, "bob", None);
+    pay_with_no_session(&mut ann, &Node::start(options).unwrap());
+}
+
+#[test]
 fn what_a_session_passes_on_reaches_each_topic() {
     let world = World::new();
     let node = Node::start(world.options("ann", None)).unwrap();

@@ -1,4 +1,4 @@
-//! The owner's signed bans, which sessions pass on to their games. The ledger keeps only their dates.
+//! The owner's signed bans, which sessions pass on to their games. Before version 4 the ledger keeps only their dates.
 
 use murmuration_chain::block::Block;
 use murmuration_chain::change::Change;
@@ -24,11 +24,13 @@ impl State {
 }
 
 impl Node {
-    /// The latest ban of each key, among the rounds that this run has delivered.
+    /// The latest ban of each key, among the ledger's and those in the rounds that this run has delivered.
     #[doc(hidden)]
     pub fn bans(&self) -> Vec<Revocation> {
-        // A ban that was sealed may have been void.
         let gate = lock(&self.state.peer).gate();
-        lock(&self.state.bans).values().copied().filter(|it| gate.has_revoked(it)).collect()
+        let mut bans = lock(&self.state.bans).clone();
+        bans.extend(gate.signed_bans().map(|it| (it.player, *it)));
+        // A ban that was sealed may have been void.
+        bans.into_values().filter(|it| gate.has_revoked(it)).collect()
     }
 }
