@@ -288,11 +288,12 @@ impl Client {
 
     /// Has the world play by a module, and waits for that to have its turn. The peer tries it and drafts the terms, and
     /// is then given their signature, but never the key. With the owner's `world`, nothing is signed for another.
+    /// Only a peer that `is_own` may give the world its first module.
     pub async fn activate(
         &self,
         (owner, world): (&OwnerKey, Option<&World>),
         Activation { module, rescue }: Activation,
-        accept: &[String],
+        (accept, is_own): (&[String], bool),
     ) -> Result<Turn, ClientError> {
         let (owner, route) = (owner.identity(), || self.request(Method::POST, "/v1/activations"));
         let body = |name: &str, bytes| {
@@ -305,7 +306,7 @@ impl Client {
             Drafted::Draft { draft } => draft,
             Drafted::Refused(turn) => return Ok(turn),
         };
-        let signed = Mandate::sign((&owner, world), &draft, (&module, rescue))
+        let signed = Mandate::sign((&owner, world), &draft, (&module, rescue), is_own)
             .map_err(|it| ClientError::Unsigned(it.to_string()))?;
         self.json(route(), body("signed", signed)).await
     }

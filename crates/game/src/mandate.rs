@@ -87,10 +87,12 @@ impl Mandate {
     }
 
     /// Signs a peer's draft, if that says no more than the owner has asked for. It may know its `world`.
+    /// Nothing shows that a world has had no module yet, so only a peer that `is_own` is believed in that.
     pub fn sign(
         (owner, world): (&Identity, Option<&World>),
         draft: &[u8],
         (module, rescue): (&[u8], bool),
+        is_own: bool,
     ) -> Result<Bytes, GameError> {
         let (named, terms, history): (World, Terms, _) = read(draft, "draft of an activation")?;
         let now_ms = millis(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -102,6 +104,8 @@ impl Mandate {
             "the peer has asked for the owner's signature on something else; use another peer"
         } else if goes_back && !rescue {
             "the peer says that its game never started, so activate with `rescue`"
+        } else if terms.base.is_some() && !rescue && !is_own {
+            "the peer says that the world has no rules yet, so activate at a peer of your own, with `--data` and no `--token`"
         } else {
             return Ok(pack(&Warrant::sign(&named, owner, terms, history)).into());
         };

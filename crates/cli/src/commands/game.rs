@@ -139,7 +139,9 @@ impl Activate {
         let (key, module) = (key.context(advice)?, read(&self.module, |_| true)?);
         let world = file.and_then(|it| WorldFile::load(&it).ok()).map(|it| it.world);
         let activation = Activation { module, rescue: self.rescue };
-        let turn = client.activate((&key, world.as_ref()), activation, &self.accept).await?;
+        // Without a token of its own, the command talks only to the peer that has its directory's.
+        let checks = (&self.accept[..], self.peer.token.is_none());
+        let turn = client.activate((&key, world.as_ref()), activation, checks).await?;
         // A player's text in the reason must not begin a line of its own.
         let why = turn.reason.as_deref().unwrap_or_default().replace('\n', " ");
         ensure!(!why.starts_with(PARTLY_TAKEN), "{why}");

@@ -345,6 +345,7 @@ fn the_owner_signs_only_what_it_has_asked_for() {
             (&OWNER, Some(&world)),
             &draft(named, terms, Some(HistoryId(7))),
             (module, rescue),
+            true,
         )
     };
     let signed = Mandate::of_signed(&sign(&world, terms, false).unwrap()).unwrap();
@@ -363,6 +364,17 @@ fn the_owner_signs_only_what_it_has_asked_for() {
     ] {
         assert!(sign(&world, other, false).is_err(), "{other:?}");
     }
+}
+
+#[test]
+fn only_the_owners_own_peer_can_have_a_first_module_signed() {
+    let (world, module) = (World::new(OWNER.id()), &b"rules"[..]);
+    let signs = |base, is_own| {
+        let draft = draft(&world, Terms { serial: 1, module: ModuleId::of(module).0, base }, None);
+        Mandate::sign((&OWNER, Some(&world)), &draft, (module, false), is_own).is_ok()
+    };
+    let base = Some(Base { position: Position(0), time_ms: 0, native: None, replays: false });
+    assert_eq!([signs(None, false), signs(base, false), signs(base, true)], [true, false, true]);
 }
 
 /// Each of its numbers is the only one like it in a game.
