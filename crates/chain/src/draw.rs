@@ -46,6 +46,9 @@ pub struct Succession {
     /// The version whose rules give out the roles. The ledger sets it before each draw.
     #[serde(skip)]
     pub(crate) version: LedgerVersion,
+    /// The liars that a second list of voters may add while the vote changes hands. The ledger sets it before each draw.
+    #[serde(skip)]
+    pub(crate) nominated_liars: usize,
 }
 
 impl Succession {
@@ -60,6 +63,7 @@ impl Succession {
             hub_lot: HubLot::default(),
             is_amended: false,
             version: LedgerVersion::NEWEST,
+            nominated_liars: 0,
         }
     }
 
@@ -98,8 +102,8 @@ impl Succession {
     /// How many liars a council must bear if it is drawn now from so many `candidates` of all the `voters`.
     pub fn liars_borne(&self, candidates: usize, voters: usize) -> usize {
         let seats = candidates.min(self.settings.seats.into());
-        let liars =
-            params::liars_borne(candidates, seats, self.census.liars(voters).min(candidates));
+        let among_all = self.census.liars(voters) + self.nominated_liars;
+        let liars = params::liars_borne(candidates, seats, among_all.min(candidates));
         self.ceiling.map_or(liars, |ceiling| liars.min(ceiling))
     }
 

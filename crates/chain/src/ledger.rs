@@ -511,6 +511,7 @@ impl Ledger {
         let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
         self.succession.put_off(self.tempo.early_in_term());
         self.hand_over();
+        self.succession.nominated_liars = self.nominated_liars();
         let roster = &self.roster;
         self.succession.count(roster, self.tempo.end_term(self.head), evicted);
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);

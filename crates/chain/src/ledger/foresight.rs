@@ -27,6 +27,7 @@ impl Ledger {
         coming.iter().for_each(|it| roster.suppose_joined(it, end));
         roster.dismiss_all(end, |_, member| going.contains(&member.contact.id));
         succession.amend(settings);
+        succession.nominated_liars = self.nominated_liars();
         succession.put_off(self.tempo.early_in_term());
         succession.count(&roster, { self.tempo }.end_term(end), 0);
         let next = succession.next(&roster, &self.terms[1].council, end, &self.chain);

@@ -3,7 +3,8 @@
 //! A naming changes at once who may join with a vote key. The voters that it leaves out sit on until most of the named
 //! can vote and, from version 4, those bear as many liars as the whole list or the present voters do. They are then
 //! dismissed like any leaver. So no list can leave the world without a council, or with a weaker one than the owner has
-//! chosen, and every change of the council is one that joins and leaves could have made.
+//! chosen, and every change of the council is one that joins and leaves could have made. Meanwhile, from version 4,
+//! the council bears the liars of both lists.
 
 use std::sync::Arc;
 
@@ -121,6 +122,12 @@ impl Ledger {
                 .dismiss_all(self.head, |_, it| it.is_voter() && !named.contains(&it.contact.id));
         }
         self.namings.is_handing_over = self.has_unnamed_voters();
+    }
+
+    /// How many liars the named may add to those of the voters that they replace.
+    pub(super) fn nominated_liars(&self) -> usize {
+        let has_two_lists = self.is_handing_over() && self.version() >= LedgerVersion::V4;
+        if has_two_lists { self.succession.liars_among(self.voters.len()) } else { 0 }
     }
 
     /// Whether a decoded ledger's voters are those that the owner has named.

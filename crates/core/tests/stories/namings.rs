@@ -113,6 +113,34 @@ fn a_voter_that_is_left_out_is_dismissed_without_its_help_and_cannot_come_back()
 }
 
 #[test]
+fn while_two_lists_of_ten_vote_together_they_bear_a_liar_of_each() {
+    let [old, new] = [0..10, 2..12].map(Vec::from_iter);
+    let mut village = hosted(&old, 12);
+    // So that one nominee is seated well before the other.
+    village.kill(11);
+    name(&mut village, 0, &new).unwrap();
+    let mut seen = std::collections::BTreeSet::new();
+    for step in 0..50 {
+        if step == 25 {
+            village.start(11, 2);
+        }
+        village.run(1.0);
+        village.with(2, |peer, _| {
+            for council in peer.ledger().unwrap().councils() {
+                let sits = |index| council.seat_of(identity(index).id()).is_some();
+                seen.insert((sits(0), sits(10), council.thresholds().liars));
+            }
+        });
+    }
+    // A nominee counts from its join, which comes before its seat.
+    assert_eq!(
+        seen,
+        [(true, false, 1), (true, false, 2), (true, true, 2), (false, true, 1)].into()
+    );
+    assert!(seats(&mut village, 2) == new && village.accepts(0, "as a guest"));
+}
+
+#[test]
 fn a_list_that_cannot_vote_leaves_the_world_to_its_present_voters() {
     let mut village = hosted_with(&[0], 3, |it| _ = it.followers.insert(1));
     let refusal = |village: &mut Village, named: &[usize]| match name(village, 0, named) {
