@@ -72,8 +72,10 @@ impl Dealer {
                 continue;
             };
             let mut duties = shares_owed(replica, self.id);
+            // An unsigned lot could be chosen so that too few honest members apply to fill a list.
+            let applicants = APPLICANTS << u32::from(replica.record.has_unsigned_lot());
             if panel.place_for(world, self.id, now_ms).is_some()
-                && is_likely(&panel, self.id, link.members(), world, now_ms)
+                && is_likely(&panel, self.id, (applicants, link.members()), world, now_ms)
             {
                 duties.insert(Duty::Apply(panel.since_ms));
             }
@@ -117,9 +119,15 @@ fn shares_owed(replica: &Replica, id: PeerId) -> BTreeSet<Duty> {
 }
 
 /// Whether the lot ranks this member well enough to be worth an event.
-fn is_likely(panel: &Panel, id: PeerId, members: usize, world: &World, now_ms: u64) -> bool {
+fn is_likely(
+    panel: &Panel,
+    id: PeerId,
+    (applicants, members): (u64, usize),
+    world: &World,
+    now_ms: u64,
+) -> bool {
     let rivals = if panel.named(world).is_empty() { members } else { panel.named(world).len() };
     let widenings = (now_ms.saturating_sub(panel.since_ms) / WIDEN_MS).min(32);
-    let wanted = APPLICANTS << if panel.is_electing() { widenings } else { 0 };
+    let wanted = applicants << if panel.is_electing() { widenings } else { 0 };
     (u128::from(panel.rank(id)) * rivals as u128) >> u64::BITS < u128::from(wanted)
 }

@@ -67,6 +67,8 @@ enum Purpose {
     Lot,
     /// It has its value, and is kept to see who stays silent.
     Done,
+    /// It needs every share, since cheaters may have all places but one. It begins again without any who give none.
+    FirstLot,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -127,6 +129,10 @@ fn wish_key(draw: u64, rest: &[u8]) -> Vec<u8> {
 }
 
 impl Draw {
+    fn is_lot(&self) -> bool {
+        matches!(self.purpose, Purpose::Lot | Purpose::FirstLot)
+    }
+
     fn given(&self) -> Vec<(Key, Share)> {
         self.answers.iter().filter_map(|(seat, it)| Some((seat.key, it.share()?))).collect()
     }
@@ -321,10 +327,10 @@ impl Replica {
         let (id, world) = (event.id.broadcaster, stage.world);
         match Message::decode(&event.payload) {
             Some(Message::Share(serial, start, share)) => {
-                self.take_share(stage, (serial, start), id, share)?
+                self.take_share(stage, (serial, start), (id, share), event.id.timestamp.into())?
             }
             Some(Message::Application(key, proof)) => {
-                self.take_application(world, Seat { id, key }, proof)
+                self.take_application(world, (Seat { id, key }, proof), event.id.timestamp.into())
             }
             // The owner may have signed a list that was never sealed, which a stranger must not bring in.
             Some(Message::Voters(naming))
@@ -347,8 +353,8 @@ impl Replica {
         &mut self,
         stage: &mut Stage,
         (serial, start): (u64, [u8; 8]),
-        dealer: PeerId,
-        share: Share,
+        (dealer, share): (PeerId, Share),
+        stamp: Stamp,
     ) -> Result<(), Halt> {
         let draw = self.record.get::<Draw>(&draw_key(serial));
         let Some(mut draw) = draw.filter(|it| it.statement.starts_with(&start)) else {
@@ -357,8 +363,8 @@ impl Replica {
         let is_awaited = |it: &&mut (Seat, Answer)| it.0.id == dealer && it.1 == Answer::Awaited;
         let Some((_, answer)) = draw.answers.iter_mut().find(is_awaited) else { return Ok(()) };
         *answer = Answer::Given(share);
-        if draw.purpose == Purpose::Lot && draw.answers.iter().all(|it| it.1 != Answer::Awaited) {
-            self.draw_lot(serial, draw);
+        if draw.is_lot() && draw.answers.iter().all(|it| it.1 != Answer::Awaited) {
+            self.draw_lot(stage.world, (serial, draw), stamp);
             return Ok(());
         }
         let value = (draw.purpose == Purpose::Wishes).then(|| draw.value()).flatten();
@@ -374,10 +380,20 @@ impl Replica {
         value.map_or(Ok(()), |it| self.grant_wishes(stage, serial, it))
     }
 
-    fn draw_lot(&mut self, serial: u64, mut draw: Draw) {
+    fn draw_lot(&mut self, world: &World, (serial, mut draw): (u64, Draw), stamp: Stamp) {
         draw.check();
         self.record.0.delete(&draw_key(serial));
-        self.open_election(&pack(&(draw.statement, shares::lot(&draw.shares()))));
+        let signers = draw.answers.iter().filter(|it| it.1.share().is_some());
+        let signers = Vec::from_iter(signers.map(|it| it.0));
+        match draw.purpose {
+            Purpose::FirstLot if signers.is_empty() => self.open_unsigned_election(),
+            // Each cheater thus has one more try, and no choice among the lots of every subset.
+            Purpose::FirstLot if signers.len() < draw.answers.len() => {
+                self.open_draw(world, &signers, Purpose::FirstLot, stamp);
+            }
+            Purpose::FirstLot => self.open_election(&pack(&draw.given())),
+            _ => self.open_election(&pack(&(draw.statement, shares::lot(&draw.shares())))),
+        }
     }
 
     /// Fires the wishes of a draw. One that is short of steps keeps its seed in the backlog.
@@ -401,7 +417,7 @@ impl Replica {
     pub fn wake(&mut self, world: &World, serial: u64) {
         let stamp = Stamp::Timer(self.head.time_ms);
         match self.record.get::<Draw>(&draw_key(serial)) {
-            Some(draw) if draw.purpose == Purpose::Lot => self.draw_lot(serial, draw),
+            Some(draw) if draw.is_lot() => self.draw_lot(world, (serial, draw), stamp),
             Some(mut draw) => {
                 if self.record.has_wishes(serial) {
                     draw.is_overdue = true;

@@ -1,5 +1,8 @@
 //! Who deals. An election draws a *lot*, takes applications for a while, and lists those whom the lot ranks first.
 //! A silent dealer's seat goes to the next on that list, so a cheater cannot bring about an election by keeping silent.
+//!
+//! The last list signs the lot. If there is none, a cheater can try moves until the lot suits it. So from ABI 2 on, a
+//! list that such a lot has filled deals nothing, and only signs the lot of a second election.
 
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Naming, PeerId, World};
@@ -25,6 +28,8 @@ const TERM_MS: u64 = 300_000;
 const PACE: (u64, u64) = (100, 32);
 /// A member sits out this long if its silence has undone a draw, or its key is false. A guess, since it may have crashed.
 const BAR_MS: u64 = 60_000;
+/// Names the entry beside the panel that marks its lot as unsigned.
+const UNSIGNED: &[u8] = b"unsigned";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seat {
@@ -71,6 +76,11 @@ impl Record {
 
     fn put_panel(&mut self, panel: &Panel) {
         self.put(&key(Kind::Panel, &[]), panel);
+    }
+
+    /// Whether the last lot was one that nobody had signed, from ABI 2 on.
+    pub(super) fn has_unsigned_lot(&self) -> bool {
+        self.0.get(&key(Kind::Panel, &[UNSIGNED])).is_some()
     }
 
     /// Bars the dealers who have let a draw fail, and has the wishes that need them wait for another.
@@ -131,11 +141,15 @@ impl Panel {
         self.naming.iter().all(|it| age(it) < age(naming))
     }
 
+    fn takes_late_ranks(&self, now_ms: u64) -> bool {
+        now_ms < self.since_ms.saturating_add(LATE_MS)
+    }
+
     /// The place that an application would take now.
     pub fn place_for(&self, world: &World, id: PeerId, now_ms: u64) -> Option<usize> {
         let (list, is_ranked) = match &self.election {
             Election::Open { applicants, .. } => (applicants, true),
-            Election::Over if now_ms < self.since_ms.saturating_add(LATE_MS) => (&self.list, true),
+            Election::Over if self.takes_late_ranks(now_ms) => (&self.list, true),
             Election::Over if !self.was_full => (&self.list, false),
             _ => return None,
         };
@@ -169,14 +183,32 @@ impl Replica {
         panel.election = Election::Called;
         self.record.put_panel(&panel);
         if panel.list.is_empty() {
-            // With nobody to sign it, the lot can only be hard to know long before.
-            self.open_election(&pack(&self.head));
+            self.open_unsigned_election();
         } else {
             self.open_draw(world, &panel.list, Purpose::Lot, stamp);
         }
     }
 
+    /// With nobody to sign it, the lot can only be hard to know long before.
+    pub(super) fn open_unsigned_election(&mut self) {
+        self.open_election(&pack(&self.head));
+        if self.record.abi() >= 2 {
+            self.record.put(&key(Kind::Panel, &[UNSIGNED]), &true);
+        }
+    }
+
+    /// Has a list sign another lot, if an unsigned one has filled it. A shorter list has every applicant, of whom too
+    /// few may cheat to foresee a draw.
+    fn check_lot(&mut self, world: &World, panel: &mut Panel, stamp: Stamp) {
+        if panel.list.len() == LISTED && self.record.has_unsigned_lot() {
+            let signers = std::mem::take(&mut panel.list);
+            (panel.election, panel.was_full) = (Election::Called, false);
+            self.open_draw(world, &signers, Purpose::FirstLot, stamp);
+        }
+    }
+
     pub(super) fn open_election(&mut self, drawn: &[u8]) {
+        self.record.0.delete(&key(Kind::Panel, &[UNSIGNED]));
         let mut panel = self.record.panel().unwrap_or_default();
         panel.lot = blake3::derive_key("murmuration lot of dealers", &pack(&(panel.lot, drawn)));
         panel.election = Election::Open { applicants: Vec::new(), closes_ms: None };
@@ -184,7 +216,12 @@ impl Replica {
         self.record.put_panel(&panel);
     }
 
-    pub(super) fn take_application(&mut self, world: &World, seat: Seat, proof: Share) {
+    pub(super) fn take_application(
+        &mut self,
+        world: &World,
+        (seat, proof): (Seat, Share),
+        stamp: Stamp,
+    ) {
         let (Some(mut panel), now_ms) = (self.record.panel(), self.head.time_ms) else { return };
         let Some(place) = panel.place_for(world, seat.id, now_ms) else { return };
         if !seat.key.is_proved(&seat.id.0, &proof) {
@@ -199,6 +236,9 @@ impl Replica {
             panel.list.insert(place, seat);
             panel.list.truncate(LISTED);
             panel.was_full |= panel.list.len() == LISTED;
+            if panel.takes_late_ranks(now_ms) {
+                self.check_lot(world, &mut panel, stamp);
+            }
         }
         self.record.put_panel(&panel);
     }
@@ -236,6 +276,7 @@ impl Replica {
             (panel.was_full, panel.list) = (applicants.len() == LISTED, std::mem::take(applicants));
             (panel.election, panel.since_ms) = (Election::Over, now_ms);
             self.record.give_up_overdue_draws(&mut panel, now_ms);
+            self.check_lot(world, &mut panel, stamp);
             self.record.put_panel(&panel);
         }
     }

@@ -273,13 +273,17 @@ fn no_stranger_brings_in_an_unsealed_list_and_none_that_a_recovery_gave_up_outla
 
 #[test]
 fn few_members_of_a_large_world_apply_and_more_if_those_run_no_game() {
-    for (members, rounds) in [(100, 20), (100_000, 600)] {
-        let mut town = Town::new(&CHESTS[0]);
+    let modules = [(of_abi_1(&CHESTS[0]), 1), (CHESTS[0].clone(), 2)];
+    for ((module, elections), (members, rounds)) in
+        modules.iter().flat_map(|it| [(it, (100, 20)), (it, (100_000, 600))])
+    {
+        let mut town = Town::new(module);
         town.bystanders = members - 80;
         (1..=80).for_each(|it| _ = town.join(it));
         open(&mut town, 0, 0);
         town.run_until(|it| !it.read(0, &["loot", "0"]).is_null());
-        assert!(town.time.as_millis() <= 100 * rounds && town.log.len() < 50, "{:?}", town.time);
+        let (ms, events) = (town.time.as_millis() as usize, town.log.len());
+        assert!(ms <= 100 * rounds * elections && events < 50 * elections, "{ms} ms, {events}");
     }
 }
 
@@ -314,23 +318,65 @@ fn topics_share_a_bounded_rate_of_draws_and_lose_no_chest_to_it() {
     assert!((25..=35).contains(&(town.log.len() - before - 100)), "{}", town.log.len() - before);
 }
 
-#[test]
-#[should_panic(expected = "the cheaters have the seats to foresee")]
-fn known_issue_a_cheater_fixes_the_first_lottery() {
-    let (mut town, cheaters) = (town_of(14), BTreeSet::from_iter(0..5));
+/// A town of 14 in which a cheater has tried moves on a copy, until the first lot puts four of the first five members first.
+fn town_with_a_fixed_lot(module: &Bytes) -> Town {
+    let mut town = Town::new(module);
+    (1..=14).for_each(|it| _ = town.join(it));
     let first_move = |town: &mut Town, chest: usize| {
         town.log.clear();
         town.push(PeerId([1; 32]), Bytes::from(format!(r#"["open",{}]"#, 5 * chest)).into());
         let panel = shadow(town, &mut None).replicas[0].record.panel().unwrap();
         let mut ranked = Vec::from_iter(0..14);
         ranked.sort_by_key(|it| panel.rank(PeerId([*it as u8 + 1; 32])));
-        ranked[..4].iter().all(|it| cheaters.contains(it))
+        ranked[..4].iter().all(|it| *it < 5)
     };
-    // The cheater tries moves on a copy, and publishes the last. One honest dealer among five keeps nothing secret.
-    _ = (0..3000).find(|it| first_move(&mut town, *it));
-    (0..20).for_each(|_| town.round());
-    let seats = dealers(&town, 0).iter().filter(|it| cheaters.contains(it)).count();
+    (0..3000).find(|it| first_move(&mut town, *it)).expect("no move suits the cheater");
+    town
+}
+
+/// One honest dealer among five keeps nothing secret.
+fn assert_no_foresight(mut town: Town) {
+    town.run_until(|it| it.read(0, &["loot"]) != json!({}));
+    let seats = dealers(&town, 0).into_iter().filter(|it| *it < 5).count();
     assert!(seats < 4, "the cheaters have the seats to foresee");
+}
+
+#[test]
+fn a_cheater_that_fixes_the_first_lottery_does_not_choose_the_dealers() {
+    assert_no_foresight(town_with_a_fixed_lot(&CHESTS[0]));
+}
+
+#[test]
+#[should_panic(expected = "the cheaters have the seats to foresee")]
+fn known_issue_it_does_under_rules_of_abi_1() {
+    assert_no_foresight(town_with_a_fixed_lot(&of_abi_1(&CHESTS[0])));
+}
+
+#[test]
+fn nor_does_it_by_applying_late_or_by_withholding_its_share_of_the_second_lot() {
+    let mut town = town_with_a_fixed_lot(&CHESTS[0]);
+    let statements = |town: &Town| {
+        let statement = |it: &Item| match &it.delivery {
+            Delivery::Event(it) => match Message::decode(&it.payload)? {
+                Message::Share(_, start, _) => Some(start),
+                _ => None,
+            },
+            _ => None,
+        };
+        BTreeSet::from_iter(town.log.iter().filter_map(statement)).len()
+    };
+    // The nine honest members fill no list, so they deal.
+    (0..25).for_each(|_| round_without(&mut town, &[0, 1, 2, 3, 4]));
+    assert_eq!(dealers(&town, 5).len(), 5);
+    let before = statements(&town);
+    town.round();
+    (0..45).for_each(|_| round_without(&mut town, &[0, 1, 2, 3, 4]));
+    assert_eq!((dealers(&town, 5).len(), statements(&town)), (0, before + 1));
+    (0..10).for_each(|_| round_without(&mut town, &[0, 1, 2, 3, 4]));
+    assert_eq!(statements(&town), before + 2, "the others sign another statement");
+    (0..30).for_each(|_| town.round());
+    assert_eq!(dealers(&town, 5).len(), 5);
+    assert_no_foresight(town);
 }
 
 /// A game that has taken the whole log, and stands for a cheater that tries events on a copy.
