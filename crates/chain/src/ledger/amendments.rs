@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Ledger, Limits};
+use crate::parcel::HELLO_INDEX;
 use crate::types::{Amendment, Date, PeerId, World};
 
 impl Ledger {
@@ -11,11 +12,16 @@ impl Ledger {
         self.amendment.as_ref().map_or(0, |it| it.settings.revision)
     }
 
-    /// Whether it has the rounds and the capacity that the owner has given `world`. Bounds on memory follow from those.
+    /// Whether it has the rounds and the limits that the owner has given `world`. Bounds on memory follow from those.
     pub fn has_limits_of(&self, world: &World) -> bool {
         let amended = self.amendment.as_ref().map(|it| Limits::with(&it.settings, world.round_ms));
-        let capacity = amended.unwrap_or_else(|| Limits::of(world)).capacity_per_round;
-        (self.gate.round_ms, self.limits.capacity_per_round) == (world.round_ms, capacity)
+        let (own, given) = (self.limits, amended.unwrap_or_else(|| Limits::of(world)));
+        // No amendment lowers the number of parcels.
+        let most_parcels = amended.map_or(given.parcels_per_round.into(), |_| HELLO_INDEX);
+        self.gate.round_ms == world.round_ms
+            && own.capacity_per_round == given.capacity_per_round
+            && own.bytes_per_round <= given.bytes_per_round
+            && u32::from(own.parcels_per_round) <= most_parcels
     }
 
     /// Whether a seat that cannot check its log must say so. Setting `rollbacks` ends that only once the councils

@@ -97,6 +97,17 @@ fn a_checkpoint_whose_time_or_capacity_would_overflow_is_refused() {
 }
 
 #[test]
+fn so_is_one_that_lifts_a_publishers_limits() {
+    let ledger = founded(LedgerVersion::NEWEST, 1);
+    for limits in [
+        Limits { bytes_per_round: u32::MAX, ..ledger.limits },
+        Limits { parcels_per_round: u8::MAX, ..ledger.limits },
+    ] {
+        assert!(!Ledger { limits, ..ledger.clone() }.has_limits_of(&world()));
+    }
+}
+
+#[test]
 fn a_world_moves_on_a_whole_term_after_four_voters_in_five_know_the_next_version() {
     let mut ledger = founded(LedgerVersion::V0, 10);
     (0..8).for_each(|member| publish(&mut ledger, member, SPEAKS));
