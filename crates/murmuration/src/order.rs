@@ -23,7 +23,8 @@ pub(crate) enum Order {
     TellWhenDesynced(oneshot::Sender<Result<Desync, Stopped>>),
     OwnerTask(OwnerTask),
     ListMembers(crate::Page, oneshot::Sender<(Vec<crate::Listed>, Option<crate::PeerId>)>),
-    SetRoots(Roots),
+    /// With every address that the contacts' names were last found to have.
+    SetRoots(Roots, Vec<(crate::PeerId, std::net::SocketAddr)>),
     SetNearby(Vec<Contact>),
     Advertise(Option<SocketAddr>),
     Leave,

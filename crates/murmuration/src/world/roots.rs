@@ -48,12 +48,18 @@ pub(crate) async fn keep_resolved<F: Future<Output = Vec<SocketAddr>> + Send + '
 ) {
     let (mut addresses, mut lookups) = (HashMap::new(), JoinSet::new());
     let (mut under_way, mut due, mut stale) = (HashMap::new(), Instant::now(), Instant::now());
+    let mut answers = HashMap::<Name, Vec<SocketAddr>>::new();
     loop {
         let given = wanted.borrow().clone();
         let (roots, names) = (given.resolved(&addresses), given.names());
         if roots != sent {
             sent = roots.clone();
-            if orders.upgrade().is_none_or(|it| it.send(Order::SetRoots(roots)).is_err()) {
+            let mut found = Vec::new();
+            for (name, all) in &answers {
+                found
+                    .extend(given.keys_at(name).flat_map(|id| all.iter().map(move |it| (id, *it))));
+            }
+            if orders.upgrade().is_none_or(|it| it.send(Order::SetRoots(roots, found)).is_err()) {
                 return;
             }
         }
@@ -65,11 +71,13 @@ pub(crate) async fn keep_resolved<F: Future<Output = Vec<SocketAddr>> + Send + '
             Some(Ok((task, found))) = lookups.join_next_with_id() => {
                 let Some(name) = under_way.remove(&task) else { continue };
                 let stays = is_live() || given.keys_at(&name).any(&is_linked);
+                answers.insert(name.clone(), Vec::clone(&found));
                 let next = choose(found, addresses.get(&name).copied(), stays);
                 addresses.extend(next.map(|addr| (name, addr)));
             }
             () = sleep_until(due), if !names.is_empty() => {
                 addresses.retain(|name, _| names.contains(name));
+                answers.retain(|name, _| names.contains(name));
                 let is_complete = names.iter().all(|name| addresses.contains_key(name));
                 let now = Instant::now();
                 due = now + RETRY;
@@ -147,7 +155,7 @@ mod tests {
             ));
             let start = Instant::now();
             for (port, after) in [(1, Duration::ZERO), (3, 2 * pause)] {
-                let Some(Order::SetRoots(roots)) = sent.recv().await else { panic!("no roots") };
+                let Some(Order::SetRoots(roots, _)) = sent.recv().await else { panic!("no roots") };
                 assert_eq!((roots.lasting_contacts[0].addr.port(), start.elapsed()), (port, after));
             }
         }
@@ -174,7 +182,8 @@ mod tests {
         given.send_modify(|_| {});
         tokio::time::sleep(Duration::from_secs(1)).await;
         let host = |order| match order {
-            Order::SetRoots(roots) => match roots.contacts[0].addr {
+            // No refusal may be believed before each address has had its turn.
+            Order::SetRoots(roots, found) if found.len() == 3 => match roots.contacts[0].addr {
                 SocketAddr::V4(addr) => addr.ip().octets()[3],
                 SocketAddr::V6(_) => 0,
             },
