@@ -31,6 +31,8 @@ pub struct Seams {
     pub timer: Option<Box<dyn Timer>>,
     /// Starts the core, in place of [`Peer::new`].
     pub core: Option<StartCore>,
+    /// A file that stands in for the hypervisor's VMClock device.
+    pub vm_clock: Option<std::path::PathBuf>,
 }
 
 /// Unreliable, authenticated and encrypted datagrams between the holders of one invite.

@@ -13,6 +13,7 @@ use crate::calls::QUEUED_REQUESTS;
 use crate::clients::gateway;
 use crate::date::today;
 use crate::disk::disk_thread::DiskHandle;
+use crate::disk::generation::VM_CLOCK;
 use crate::disk::start::{self, Opened};
 use crate::disk::timed::Timed;
 use crate::disk::watermark::WatermarkFile;
@@ -162,7 +163,9 @@ impl Node {
             error => StartError::Recover(error),
         })?;
         let names = (options.world.world.id(), secret);
-        let watermark = WatermarkFile::open(&mut peer, names, &options.data_dir, is_first_run)?;
+        let vm_clock = seams.vm_clock.unwrap_or_else(|| VM_CLOCK.into());
+        let watermark =
+            WatermarkFile::open(&mut peer, names, (&options.data_dir, &vm_clock), is_first_run)?;
         if let Some(founding) = options.world.founding {
             peer.expect_founding(founding, options.world.founder);
         }

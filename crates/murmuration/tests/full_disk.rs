@@ -107,7 +107,7 @@ async fn a_peer_that_has_panicked_says_so_and_can_be_started_again_at_once() {
     let is_due = Arc::new(AtomicBool::new(false));
     let timer = Box::new(Failing { start: Instant::now(), is_due: is_due.clone() });
     let wrap = |disk| Box::new(Filling { disk, is_full: Arc::default() }) as Box<dyn Disk>;
-    let seams = Seams { disk: Some(Box::new(wrap)), timer: Some(timer), core: None };
+    let seams = Seams { disk: Some(Box::new(wrap)), timer: Some(timer), ..Seams::default() };
     let node = Node::spawn_with(options.clone(), seams).await.unwrap();
     node.live().await.unwrap();
 

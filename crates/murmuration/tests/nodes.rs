@@ -450,3 +450,37 @@ fn a_world_file_survives_a_round_trip_and_is_private() {
         assert_eq!(secret.metadata().unwrap().mode() & 0o777, 0o600);
     }
 }
+
+/// A file stands in for the hypervisor's device, and this gives it a count.
+#[cfg(target_os = "linux")]
+fn set_generation(device: &std::path::Path, count: u8) {
+    let mut page = [0; 112];
+    page[..4].copy_from_slice(b"VCLK");
+    (page[25], page[104]) = (1, count);
+    let mut file = std::fs::File::options().create(true).truncate(false).write(true).open(device);
+    std::io::Write::write_all(file.as_mut().unwrap(), &page).unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_machine_that_its_hypervisor_has_restored_denies_no_call_until_the_world_has_answered() {
+    let (mut host, dir) = (player(&new_world(), None), TempDir::new().unwrap());
+    let (runtime, device) =
+        (tokio::runtime::Runtime::new().unwrap(), dir.path().with_extension("vm"));
+    set_generation(&device, 3);
+    let seams = seam::Seams { vm_clock: Some(device.clone()), ..Default::default() };
+    let mut options = options(&host.options.world, &dir, Some(&host));
+    options.follow_only = true;
+    let guest = runtime.block_on(Node::spawn_with(options, seams)).unwrap();
+    let denies = || guest.look_up(b"key", Position(0)).wait().unwrap() == KeyFate::Never;
+    until(|| guest.status().phase == Phase::Live && denies());
+    host.options.listen = host.node.status().contact.addr;
+    host.node.stop().wait();
+    assert!(denies());
+
+    set_generation(&device, 4);
+    until(|| !denies());
+    host.node = Node::start(host.options.clone()).unwrap();
+    until(denies);
+    std::fs::remove_file(device).unwrap();
+}

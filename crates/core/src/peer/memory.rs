@@ -10,7 +10,7 @@ use crate::chain::sum::Sum;
 use crate::council::watermark::Watermark;
 use crate::replica::Replica;
 use crate::restart::Forgetful;
-use crate::types::Round;
+use crate::types::{Round, Time};
 use crate::vote::Memory;
 
 impl Peer {
@@ -30,6 +30,14 @@ impl Peer {
     /// The same for a watermark that later runs may not have moved. It can show the log to be old, and never vouches for it.
     pub fn check_log_loosely(&mut self, watermark: Watermark) {
         self.restart.check_log_loosely(&mut self.cx, watermark);
+    }
+
+    /// Says that its machine has been restored from a snapshot of its memory, so that this run may have gone on
+    /// before. It then goes on as after a reboot. Call this before any other input, with a new random `seed`.
+    pub fn handle_restored(&mut self, now: Time, seed: [u8; 32]) {
+        self.wake(now);
+        self.become_another_run(&seed);
+        self.cx.hurry();
     }
 
     /// Says that its player has vouched for the log. Call this at that start and at every later one, before

@@ -232,6 +232,30 @@ fn known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back() {
 #[test]
 #[should_panic(expected = "the event is lost")]
 fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
+    resume_a_seat_from_before_an_event(|_| {});
+}
+
+fn tell_of_the_restore(village: &mut Village) {
+    village.with(1, |peer, now| peer.handle_restored(now, [7; 32]));
+}
+
+#[test]
+fn a_machine_whose_hypervisor_tells_of_its_restore_loses_no_event_and_the_world_goes_on() {
+    let mut village = resume_a_seat_from_before_an_event(tell_of_the_restore);
+    village.cut.clear();
+    village.run(30.0);
+    assert!((0..3).all(|it| village.accepts(it, "later")));
+    village.run(1.0);
+    village.assert_one_world(0..3);
+}
+
+#[test]
+fn nor_does_it_refuse_or_deny_a_delivered_call() {
+    resume_with_a_call_that_expires(tell_of_the_restore);
+    resume_from_before_a_call(tell_of_the_restore);
+}
+
+fn resume_a_seat_from_before_an_event(on_resuming: fn(&mut Village)) -> Village {
     let [mut village, mut earlier] = [3, 3].map(Village::of);
     village.isolate(&[2]);
     assert!(village.accepts(0, "accepted"));
@@ -240,9 +264,11 @@ fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
     village.cut.clear();
     village.isolate(&[0]);
     village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    on_resuming(&mut village);
     village.run(10.0);
     village.accepts(2, "other");
     assert!(village.story(2).first().is_none_or(|it| it == "accepted"), "the event is lost");
+    village
 }
 
 #[test]
@@ -364,6 +390,10 @@ fn a_follower_with_its_old_memory_denies_none_of_the_calls_in_its_queue() {
 #[test]
 #[should_panic(expected = "it refused a delivered event")]
 fn known_issue_a_machine_with_its_old_memory_refuses_a_call_that_expires_before_any_sign() {
+    resume_with_a_call_that_expires(|_| {});
+}
+
+fn resume_with_a_call_that_expires(on_resuming: fn(&mut Village)) {
     let [mut village, mut earlier] = [3, 3].map(Village::of);
     let [ticket, _] = [&mut village, &mut earlier].map(|village| {
         // The call waits, since its neighbours seem to have no room for its round.
@@ -391,6 +421,7 @@ fn known_issue_a_machine_with_its_old_memory_refuses_a_call_that_expires_before_
     village.houses[1].expired = Some(Vec::new());
     village.houses[1].timer_lag = village.now.since(copied);
     village.isolate(&[1]);
+    on_resuming(&mut village);
     village.run(3.0);
     assert_eq!(village.houses[1].expired, Some(Vec::new()), "it refused a delivered event");
 }
@@ -399,11 +430,16 @@ fn known_issue_a_machine_with_its_old_memory_refuses_a_call_that_expires_before_
 #[test]
 #[should_panic(expected = "it denies a delivered call")]
 fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_the_copy() {
+    resume_from_before_a_call(|_| {});
+}
+
+fn resume_from_before_a_call(on_resuming: fn(&mut Village)) {
     let [mut village, mut earlier] = [3, 3].map(Village::of);
     call(&mut village, 7).unwrap();
     village.run(2.0);
     assert!(matches!(fate(&mut village, 7), KeyFate::Delivered(_)));
     village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    on_resuming(&mut village);
     assert_ne!(fate(&mut village, 7), KeyFate::Never, "it denies a delivered call");
 }
 

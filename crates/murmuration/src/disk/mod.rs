@@ -7,6 +7,7 @@ pub(crate) mod data_dir;
 pub(crate) mod disk_thread;
 pub(crate) mod doubts;
 pub(crate) mod folder_lock;
+pub(crate) mod generation;
 pub(crate) mod handovers;
 pub(crate) mod module_store;
 pub(crate) mod repair;

@@ -37,6 +37,7 @@ async fn serve(args: &RunArgs, Setup { damage, surroundings }: Setup) -> anyhow:
     let (surroundings, for_disk) = watch::channel(surroundings);
     let marks = args.peer.data.join("lab-syncs");
     let seams = Seams {
+        vm_clock: None,
         core: None,
         disk: Some(Box::new(move |inner| {
             let disk = FaultyDisk::new(inner, &marks, damage, for_disk);
