@@ -25,6 +25,16 @@ function usualStorage(): Storage | undefined {
   }
 }
 
+let hasAskedToKeep = false;
+
+/** A browser may clear a site's storage unless it has promised not to. It may ask its user first, so nothing waits for this. */
+async function askToKeep(): Promise<void> {
+  if (hasAskedToKeep) return;
+  hasAskedToKeep = true;
+  if (await navigator.storage?.persist?.().catch(() => false)) return;
+  console.warn("murmuration: this browser may clear the player's key when space is short or the site goes unused; have the player save `await playerKey()`");
+}
+
 export class Shelf {
   readonly #storage: NonNullable<KeyOptions["storage"]>;
   /** The key and the moves are in IndexedDB. `localStorage` then has only what a crash may lose. */
@@ -62,6 +72,7 @@ export class Shelf {
       return key;
     }).catch(unstorable);
     if (this.get("key") === key) this.remove("key");
+    void askToKeep();
     return key;
   }
 

@@ -58,6 +58,20 @@ describe("a page's storage", { concurrency: 3, timeout: 400_000 }, () => {
     assert.equal(await (await chromium.lasting(folder)).page.evaluate(() => m.playerId()), player);
   });
 
+  it("a page asks its browser to keep the key, and warns if that refuses", async () => {
+    for (const isKept of [true, false]) {
+      const said = await (await chromium.tab()).evaluate(async (isKept) => {
+        const said = [];
+        navigator.storage.persist = async () => (said.push("asked"), isKept);
+        console.warn = (text) => said.push(text.includes("playerKey()"));
+        await m.playerKey();
+        await m.playerKey();
+        return said;
+      }, isKept);
+      assert.deepEqual(said, isKept ? ["asked"] : ["asked", true]);
+    }
+  });
+
   it("an earlier release's player stays, and its other key is kept", async () => {
     for (const [local, copy] of [[1, 0], [0, 1], [1, 1], [1, 2]]) {
       const page = await chromium.tab();
