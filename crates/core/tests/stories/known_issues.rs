@@ -43,6 +43,29 @@ fn known_issue_one_holder_of_the_invite_seats_enough_voters_to_stop_the_world() 
     assert!(village.accepts(0, "after"), "one player has stopped the world");
 }
 
+/// Peer 2 runs two copies of itself while the host and its friend cannot reach each other. A village is deterministic, so
+/// each of two is one side of that run. Returns whether the host, and whether the friend, has gone on.
+fn sides_that_go_on(named: &[usize]) -> [bool; 2] {
+    [(0, 1), (1, 0)].map(|(honest, other)| {
+        let mut village = crate::namings::hosted(named, 3);
+        village.isolate(&[other]);
+        village.run(1.0);
+        village.accepts(honest, "on this side")
+    })
+}
+
+/// Each side is also a run in which one of three has crashed (journal 9607).
+#[test]
+#[should_panic(expected = "one guest has split the world")]
+fn known_issue_one_guest_of_three_splits_a_world_that_outlives_its_host() {
+    assert_ne!(sides_that_go_on(&[]), [true, true], "one guest has split the world");
+}
+
+#[test]
+fn no_guest_splits_a_world_that_does_not() {
+    assert_eq!(sides_that_go_on(&[0]), [true, false]);
+}
+
 /// It trusts its neighbours' reports until it has had trouble (journal 1440).
 #[test]
 #[should_panic(expected = "followers have cut its rate")]
