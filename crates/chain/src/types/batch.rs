@@ -14,8 +14,9 @@ use sha2::{Digest, Sha512};
 use crate::types::codec::prefix;
 use crate::types::key::{PeerId, Signature};
 
-/// Each key has one place among so many, which take 1.7 MB when full. Keys that share one only cost time.
-const PLACES: usize = 1 << 13;
+/// Each key has one place among so many, and takes 200 bytes there. Keys that share one only cost time, as a quarter of
+/// 10,000 do.
+const PLACES: usize = 1 << 15;
 
 type Place = Option<Box<(PeerId, EdwardsPoint)>>;
 
