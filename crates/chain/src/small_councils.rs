@@ -96,6 +96,26 @@ impl SmallCouncils {
         })
     }
 
+    /// The only seat, if it sits on under a new name and has yet to sign the end of an old one.
+    pub fn renamed_seat(&self) -> Option<PeerId> {
+        let [sitting, ended @ ..] = &self.0[..] else { return None };
+        let [Seat { contact, .. }] = &sitting.seats[..] else { return None };
+        let mut own = ended.iter().map_while(|it| match &it.seats[..] {
+            [seat] if seat.contact.id == contact.id => Some(seat),
+            _ => None,
+        });
+        let owes = own.any(|it| it.abdication.is_none());
+        (sitting.until.is_none() && owes).then_some(contact.id)
+    }
+
+    /// Ends the sitting council in `round`, and has the same seats sit on under the name of its `chain`.
+    pub fn rename(&mut self, (round, chain): (Round, &Hash), council: &Council, roster: &Roster) {
+        // A seat must never sign the end of the name under which it sits.
+        if self.sitting().is_some_and(|it| it != CouncilName(prefix(chain))) {
+            self.on_council((round, chain), (council, true), roster);
+        }
+    }
+
     /// A council whose end a peer has yet to sign, and the round of that.
     pub fn owed_by(&self, peer: PeerId) -> Option<(CouncilName, Round)> {
         let owes = |it: &Seat| it.contact.id == peer && it.abdication.is_none();

@@ -5,6 +5,9 @@
 //! dismissed like any leaver. So no list can leave the world without a council, or with a weaker one than the owner has
 //! chosen, and every change of the council is one that joins and leaves could have made. Meanwhile, from version 4,
 //! the council bears the liars of both lists.
+//!
+//! A lone voter heeds no guest's claim to be ahead, so with an old disk it would go on beside its successors. From
+//! version 4 a naming therefore ends its [council's name](crate::small_councils), and nobody else may vote until it has signed that.
 
 use std::sync::Arc;
 
@@ -33,9 +36,17 @@ impl Ledger {
         !self.voters.is_empty()
     }
 
-    /// Whether the owner has named this peer as a voter, or has named nobody.
+    /// Whether the owner has named nobody, or has named this peer and no lone voter has yet to make way.
     pub fn may_join_as_voter(&self, id: PeerId) -> bool {
-        self.voters.is_empty() || self.voters.contains(&id)
+        let awaited = self.small_councils.renamed_seat();
+        let is_early = self.version() >= LedgerVersion::V4 && awaited.is_some_and(|it| it != id);
+        self.voters.is_empty() || (self.voters.contains(&id) && !is_early)
+    }
+
+    /// The peer that alone can seal a round until the owner names another, if there is one.
+    pub fn only_named_voter(&self) -> Option<PeerId> {
+        let &[voter] = &self.voters[..] else { return None };
+        (!self.is_handing_over() && self.councils().all(|it| it.len() == 1)).then_some(voter)
     }
 
     /// Whether voters that the last naming left out have yet to be dismissed.
@@ -100,6 +111,14 @@ impl Ledger {
     /// Takes a naming that the round under way has sealed.
     pub(super) fn name_voters(&mut self, naming: &Naming) {
         if self.check_naming(naming).is_ok() && naming.is_authentic(&self.world, self.gate.owner) {
+            if self.version() >= LedgerVersion::V4 && self.only_named_voter().is_some() {
+                let (round, council) = (self.head + 1, &self.terms[1].council);
+                Arc::make_mut(&mut self.small_councils).rename(
+                    (round, &self.chain),
+                    council,
+                    &self.roster,
+                );
+            }
             self.voters = Arc::new(naming.voters.clone());
             self.namings = Namings { last: Some(Arc::new(naming.clone())), is_handing_over: false };
             self.namings.is_handing_over = self.has_unnamed_voters();
@@ -139,6 +158,6 @@ impl Ledger {
     }
 
     fn has_unnamed_voters(&self) -> bool {
-        self.roster.voters().any(|(_, it)| !self.may_join_as_voter(it.contact.id))
+        self.roster.voters().any(|(_, it)| !self.voters.contains(&it.contact.id))
     }
 }

@@ -65,10 +65,16 @@ impl Naming {
         Self { signature: owner.sign(&unsigned.statement(&world.id())), ..unsigned }
     }
 
-    /// The start of the period of the world's time in which it was signed.
+    /// The period of the world's time in which it was signed.
+    #[doc(hidden)]
+    pub fn signed_at(&self, world: &World) -> u64 {
+        self.expires.saturating_sub(life(world))
+    }
+
+    /// The start of that.
     #[doc(hidden)]
     pub fn signed_ms(&self, world: &World) -> u64 {
-        self.expires.saturating_sub(life(world)).saturating_mul(world.round_ms.into())
+        self.signed_at(world).saturating_mul(world.round_ms.into())
     }
 
     #[doc(hidden)]

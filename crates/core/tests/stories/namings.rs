@@ -258,6 +258,48 @@ fn nor_does_one_that_never_signed_the_end_of_its_council_and_cannot_catch_up() {
 }
 
 #[test]
+fn one_that_has_gone_on_alone_for_long_is_stopped_although_it_restarted_as_it_was_replaced() {
+    let mut village = hosted(&[0], 3);
+    let backup = village.houses[0].disk.clone();
+    name(&mut village, 0, &[1]).unwrap();
+    while !seats(&mut village, 0).contains(&1) {
+        village.run(0.001);
+    }
+    village.cut_power(0);
+    village.start(0, 2);
+    while seats(&mut village, 2) != [1] {
+        village.run(0.1);
+    }
+    village.swap_disk(0, backup);
+    village.isolate(&[0]);
+    village.start(0, 2);
+    village.run(90.0);
+    assert!(village.accepts(0, "alone") && village.accepts(2, "after the handover"));
+    village.cut.clear();
+    village.run(10.0);
+    assert_eq!(village.phase(0), Phase::Diverged, "two worlds go on");
+    assert!(village.accepts(2, "later"));
+}
+
+#[test]
+fn a_host_that_is_named_twice_in_one_round_signs_nothing_that_stops_it() {
+    let mut village = hosted(&[0], 3);
+    let mut present = village.with(0, |peer, _| peer.voters());
+    for _ in 0..2 {
+        let naming = Naming::sign(&village.world, &identity(OWNER), &present, &ids(&[0]));
+        village.with(2, |peer, now| peer.publish_change(now, Change::Name(naming.into())));
+        present.revision += 1;
+    }
+    village.run(5.0);
+    assert_eq!(revision(&mut village), 2);
+    village.with(2, |peer, _| {
+        let councils = &peer.ledger().unwrap().small_councils;
+        assert_eq!(councils.abdication(councils.sitting().unwrap(), identity(0).id()), None);
+        assert_eq!((councils.ended().count(), councils.renamed_seat()), (1, None));
+    });
+}
+
+#[test]
 fn a_lying_guest_cannot_keep_the_new_host_holding_after_a_restart() {
     use murmuration_core::wire::{Frame, Message};
     let mut village = hosted(&[0], 3);
@@ -303,8 +345,7 @@ fn nor_with_a_naming_that_expired_before_the_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the host is held")]
-fn known_issue_a_guest_holds_a_host_that_restarts_within_the_life_of_an_unsealed_naming() {
+fn nor_with_one_that_is_still_alive_and_was_never_sealed() {
     show_a_stillborn_naming(5.0);
 }
 
