@@ -2,7 +2,7 @@
 
 **Found by** the models that wrote [6820](6820-attacking-the-vote-and-the-named-voters.md) and [7502](7502-other-wrong-answers.md#a-naming-that-was-never-sealed), in simulation.
 
-**How it showed.** A guest could hold a restarted host with a naming that was never sealed. And a former host that had gone on from an old disk for a minute was no longer stopped by the members that reached it, if it had restarted just as it was replaced.
+**How it showed.** A guest could hold a restarted host with a naming that was never sealed. And a former host that had gone on from an old disk for a minute, and been restarted since, was no longer stopped by the members that reached it, if it had restarted just as it was replaced.
 
 **Cause.** A host signed the end of its council only once the next was fixed, so it might never do so. The naming stood in for that signature, and shows only what the owner wanted.
 
@@ -22,3 +22,4 @@ The host then heeds a naming only if the owner signed it at a later time than it
 Where no voter is named, a liar can still hold the last seat ([364](364-one-heartbeat-holds-a-lone-seat.md)).
 
 **Tests.** `nor_with_one_that_is_still_alive_and_was_never_sealed`, which was the expected failure, `one_that_has_gone_on_alone_for_long_is_stopped…` and `a_host_that_is_named_twice_in_one_round…`.
+The second first passed without the fix, since a run notices the true proofs of rounds that it has sealed anew. It now restarts the host.

@@ -275,6 +275,10 @@ fn one_that_has_gone_on_alone_for_long_is_stopped_although_it_restarted_as_it_wa
     village.start(0, 2);
     village.run(90.0);
     assert!(village.accepts(0, "alone") && village.accepts(2, "after the handover"));
+    // This run would notice the true proofs of the rounds that it has sealed anew.
+    village.cut_power(0);
+    village.start(0, 2);
+    village.run(15.0);
     village.cut.clear();
     village.run(10.0);
     assert_eq!(village.phase(0), Phase::Diverged, "two worlds go on");
