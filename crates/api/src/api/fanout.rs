@@ -11,7 +11,7 @@ use murmuration::{Bookmark, Bytes, Position, Stopped};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::Item;
+use crate::{Delivered, Item};
 
 /// Some four seconds of the reference workload, which is more than the peer keeps for live readers.
 const LINES_BYTES: usize = 4 << 20;
@@ -79,7 +79,7 @@ impl Fanout {
     pub async fn read(
         &self,
         reader: &SharedReader,
-        take: impl FnMut(Option<Bookmark>, &dyn Fn() -> Item) -> bool,
+        take: impl FnMut(Option<Delivered>, &dyn Fn() -> Item) -> bool,
     ) -> Result<(), Stopped> {
         let mut locked = reader.lock().await;
         let turn = match locked.is_behind().then(|| self.turns.try_acquire()) {

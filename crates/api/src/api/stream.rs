@@ -5,7 +5,6 @@
 //! [share what they can](super::fanout).
 
 use std::convert::Infallible;
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,11 +20,11 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::fanout::{Format, SharedReader};
-use super::line::write_line;
+use super::line::{write_event, write_item};
 use super::memory::{Asker, Room};
 use super::{Api, ApiError, Shared, cursors, request};
 use crate::server::IsStream;
-use crate::{Item, Place, Problem};
+use crate::{Delivered, Item, Place, Problem};
 
 /// A stream takes no more items at once than fill this. A round then costs a system call or two.
 const CHUNK_BYTES: usize = 56 << 10;
@@ -148,7 +147,7 @@ impl Reader {
             }
             None => Item::Heartbeat { state: self.state.0, cause: self.state.1 },
         };
-        Some(encode(&item, self.format))
+        Some(encode(|out| write_item(&item, self.format, out)))
     }
 }
 
@@ -159,18 +158,23 @@ async fn read(
     unreadable_since: &mut Option<Instant>,
 ) -> Result<Bytes, Stopped> {
     let mut lines = Vec::new();
-    let mut take = |place: Option<Bookmark>, item: &dyn Fn() -> Item| {
+    let mut take = |event: Option<Delivered>, item: &dyn Fn() -> Item| {
         if lines.is_empty() {
             lines.reserve(CHUNK_BYTES + USUAL_LINE_BYTES);
         }
-        if let Some(place) = place.filter(|_| api.monitor.streams.get() > 1) {
-            lines.extend_from_slice(&api.fanout.line(place, format, || encode(&item(), format)));
-        } else {
-            let item = item();
-            if let Item::Gap(gap) = &item {
-                api.monitor.reported(gap);
+        match event {
+            Some(event) if api.monitor.streams.get() > 1 => {
+                let text = || encode(|out| write_event(event, format, out));
+                lines.extend_from_slice(&api.fanout.line(event.place, format, text));
             }
-            write(&item, format, &mut lines);
+            Some(event) => write_event(event, format, &mut lines),
+            None => {
+                let item = item();
+                if let Item::Gap(gap) = &item {
+                    api.monitor.reported(gap);
+                }
+                write_item(&item, format, &mut lines);
+            }
         }
         lines.len() < CHUNK_BYTES
     };
@@ -238,31 +242,8 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
     place.transpose().map_err(|error| ApiError::bad_request(format!("Last-Event-ID: {error}")))
 }
 
-fn encode(item: &Item, format: Format) -> Bytes {
+fn encode(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut text = Vec::with_capacity(USUAL_LINE_BYTES);
-    write(item, format, &mut text);
+    write(&mut text);
     text.into_boxed_slice().into()
-}
-
-fn write(item: &Item, format: Format, out: &mut Vec<u8>) {
-    match format {
-        Format::Line => write_line(item, out),
-        Format::ServerSentEvent => write_server_sent_event(item, out),
-    }
-}
-
-fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
-    let kind = match item {
-        Item::Event { .. } => "event",
-        Item::Gap(_) => "gap",
-        Item::Presence { .. } => "presence",
-        Item::Time { .. } => "time",
-        Item::Desync { .. } => "desync",
-        Item::Refusal(_) => "refusal",
-        Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
-    };
-    let id = item.resume_after().map(|it| format!("id: {it}\n")).unwrap_or_default();
-    write!(out, "event: {kind}\n{id}data: ").expect("memory takes every write");
-    write_line(item, out);
-    out.push(b'\n');
 }

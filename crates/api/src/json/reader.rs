@@ -1,9 +1,10 @@
 //! A subscription read as batches of items.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use murmuration::{Bookmark, Delivery, Desync, Node, Pending, Stopped, Subscription};
+use murmuration::{Bookmark, Delivery, Desync, Event, Node, Pending, Stopped, Subscription};
 
 use crate::Item;
 
@@ -12,6 +13,17 @@ use crate::Item;
 const BATCH_BYTES: usize = 64 * 1024;
 /// What an event's JSON takes besides its payload.
 const ITEM_BYTES: usize = 260;
+
+/// All that the item of an event is made from.
+#[derive(Clone, Copy)]
+pub struct Delivered<'a> {
+    /// The event.
+    pub event: &'a Event,
+    /// The place to resume after it.
+    pub place: Bookmark,
+    /// Its world time.
+    pub time: Duration,
+}
 
 /// One reader of a peer's stream, which is also told of a desync.
 pub struct Reader {
@@ -42,7 +54,7 @@ impl Reader {
     /// is dropped.
     pub async fn next_items(&mut self) -> Result<Vec<Item>, Stopped> {
         let (mut items, mut bytes) = (Vec::new(), 0);
-        let take = |_, item: &dyn Fn() -> Item| {
+        let take = |_: Option<Delivered>, item: &dyn Fn() -> Item| {
             let item = item();
             bytes += ITEM_BYTES;
             if let Item::Event { payload, .. } = &item {
@@ -56,11 +68,11 @@ impl Reader {
 
     /// Waits for the next item, and offers it and those that are ready with it until `take` returns false.
     ///
-    /// An item is made only if `take` asks for it. An event comes with its place, and is the same item for
-    /// every reader that comes to that place. Nothing is lost if the future is dropped.
+    /// An item is made only if `take` asks for it. An event also comes as it was delivered, and is the same item for
+    /// every reader that comes to its place. Nothing is lost if the future is dropped.
     pub async fn read(
         &mut self,
-        mut take: impl FnMut(Option<Bookmark>, &dyn Fn() -> Item) -> bool,
+        mut take: impl FnMut(Option<Delivered>, &dyn Fn() -> Item) -> bool,
     ) -> Result<(), Stopped> {
         let mut next = Some(loop {
             let next = pin!(self.subscription.next());
@@ -77,9 +89,13 @@ impl Reader {
             }
         });
         while let Some(delivery) = next {
-            let place =
-                matches!(delivery, Delivery::Event(_)).then(|| self.subscription.bookmark());
-            let wants_more = take(place, &|| Item::new(delivery.clone(), &self.subscription));
+            let stream = &self.subscription;
+            let (place, time) = (stream.bookmark(), stream.time());
+            let event = match &delivery {
+                Delivery::Event(event) => Some(Delivered { event, place, time }),
+                _ => None,
+            };
+            let wants_more = take(event, &|| Item::new(delivery.clone(), stream));
             // An error is left for the next call, which meets it again.
             next = wants_more.then(|| self.subscription.try_next().ok()?).flatten();
         }

@@ -11,7 +11,7 @@ use murmuration::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Place, Problem, bad_request, parse};
+use crate::{Delivered, Place, Problem, bad_request, parse};
 
 /// An event's bytes, written as base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,6 +155,23 @@ fn id_text(id: EventId) -> String {
     text
 }
 
+impl From<Delivered<'_>> for Item {
+    fn from(Delivered { event, place, time }: Delivered) -> Self {
+        Self::Event {
+            position: event.position.0,
+            place: Place(place),
+            history: place.history.unwrap_or_default().0,
+            checksum: place.checksum.unwrap_or_default(),
+            id: id_text(event.id),
+            timestamp: event.id.timestamp.0,
+            time_ms: time.as_millis() as u64,
+            broadcaster: event.id.broadcaster.to_string(),
+            topic: event.topic.clone(),
+            payload: Payload(event.payload.clone()),
+        }
+    }
+}
+
 impl Item {
     /// The place to resume after, if this item moves it.
     pub fn resume_after(&self) -> Option<Bookmark> {
@@ -194,18 +211,9 @@ impl Item {
         let (history, checksum) = (history.unwrap_or_default(), checksum.unwrap_or_default());
         let time_ms = stream.time().as_millis() as u64;
         match delivery {
-            Delivery::Event(event) => Self::Event {
-                position: event.position.0,
-                place,
-                history: history.0,
-                checksum,
-                id: id_text(event.id),
-                timestamp: event.id.timestamp.0,
-                time_ms,
-                broadcaster: event.id.broadcaster.to_string(),
-                topic: event.topic,
-                payload: Payload(event.payload),
-            },
+            Delivery::Event(event) => {
+                Delivered { event: &event, place: place.0, time: stream.time() }.into()
+            }
             Delivery::Presence(presence) => Self::Presence {
                 position: presence.position.0,
                 place,
