@@ -72,7 +72,10 @@ impl Batch {
                         checksum,
                     );
                 }
-                for event in block.events().iter().filter(|event| event.position > position) {
+                let events = block.events();
+                let events = &events[events.partition_point(|it| it.position <= position)..];
+                self.deliveries.reserve(events.len());
+                for event in events {
                     self.payload_bytes += event.payload.len();
                     self.push(
                         Delivery::Event(event.clone()),
