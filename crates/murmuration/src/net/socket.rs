@@ -205,8 +205,13 @@ impl Socket {
             };
             let transmit =
                 Transmit { destination, ecn: None, contents: &bytes, segment_size: None, src_ip };
+            // The kernel takes longer over a packet with options, and only a source needs any.
+            let outcome = match src_ip {
+                Some(_) => self.udp.try_send((&self.socket).into(), &transmit),
+                None => self.socket.send_to(&bytes, destination).map(drop),
+            };
             // A full queue or a missing route is packet loss like any other.
-            match self.udp.try_send((&self.socket).into(), &transmit) {
+            match outcome {
                 Ok(()) => self.sent.count(to, &bytes),
                 Err(error) if error.raw_os_error() == Some(MESSAGE_TOO_LONG) => {
                     if self.too_large.replace(now).is_none() {
