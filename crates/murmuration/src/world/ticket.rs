@@ -132,11 +132,9 @@ impl Ticket {
 impl State {
     /// The checkpoint that a newcomer should start from, and up to `count` members that this peer hears from.
     pub fn way_in(&self, count: usize) -> (Option<CheckpointId>, Vec<Contact>) {
-        let (now, oldest) = (self.now(), self.disk.stats().oldest_checkpoint);
+        let oldest = self.disk.stats().oldest_checkpoint;
         let peer = lock(&self.peer);
-        let (links, players) = (peer.status(now).links, peer.players().unwrap_or_default().1);
-        let is_heard = |it: &Contact| links.iter().any(|link| link.alive && link.peer == it.id);
-        let mut others = Vec::from_iter(players.into_iter().filter(is_heard));
+        let mut others = peer.heard_players();
         // Those that can be dialled directly come first, and those that cannot be reached at all last.
         others.sort_by_key(|it| (!it.can_be_dialled(), it.relay == Some(NO_RELAY)));
         others.truncate(count);
