@@ -484,3 +484,16 @@ fn a_machine_that_its_hypervisor_has_restored_denies_no_call_until_the_world_has
     until(denies);
     std::fs::remove_file(device).unwrap();
 }
+
+/// A starved peer has only a turn or two in a second. This thread runs the peer, and gives it one.
+#[tokio::test]
+async fn one_turn_takes_more_calls_than_the_runtime_would_ration_a_task() {
+    let dir = TempDir::new().unwrap();
+    let node = Node::spawn(options(&new_world(), &dir, None)).await.unwrap();
+    node.live().await.unwrap();
+    let mut calls = Vec::from_iter((0..250u8).map(|key| node.look_up(&[key], Position(0))));
+    while calls[0].try_take().is_none() {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(calls.iter_mut().filter_map(Pending::try_take).count(), 249);
+}
