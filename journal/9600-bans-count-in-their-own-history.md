@@ -20,7 +20,7 @@ And a banned key that was let in again kept its old account, if no session had s
 
 **Cost.** Each ban takes up to eight events and about 45 bytes of the record in every topic, and about 135 bytes of each checkpoint. After a recovery that was signed on a clock that was ahead, bans carry that date, and can be lifted only once it has come.
 
-**What stays.** Rules of ABI 1 must replay as they ran. If no game has been shown a ban by the next recovery, none ever is, so the owner repeats a ban from the last second before a halt, or from a time with no session. A discarded ban that was dated ahead, past the recovery, still counts.
+**What stays.** Rules of ABI 1 must replay as they ran. If no game has been shown a ban by the next recovery, none ever is, so the owner repeats a ban from the last second before a halt, from a time with no session, or from before a patch that brought ABI 2 or a topic. A discarded ban that was dated ahead, past the recovery, still counts.
 
 **Tests.** `a_ban_counts_only_if_it_is_no_older_than_the_last_recovery`, `no_member_can_bring_back_a_ban…`, `nor_does_a_key_get_it_that_first_shows_its_proof_after_the_ban` and `so_does_a_ban_that_no_session_has_seen_before_a_restart`.
 The first was an expected failure whose history was named 7, which is no date after its ban. It now names a real one.

@@ -8,11 +8,13 @@ impl Ledger {
     /// The date that a ban must have, to void every certificate that a player is known to have. From version 4 it
     /// must also be no older than the last recovery, which may have given it up.
     pub fn last_certified(&self, player: PeerId) -> Date {
-        let listed = self.roster.find(player).and_then(|(_, it)| it.validity);
         let recovered = (self.version() >= LedgerVersion::V4).then(|| self.history().signed());
-        self.gate
-            .certified_by(player)
-            .max(listed.map(|it| it.issued).max(recovered).unwrap_or_default())
+        self.last_certificate(player).max(recovered.unwrap_or_default())
+    }
+
+    fn last_certificate(&self, player: PeerId) -> Date {
+        let listed = self.roster.find(player).and_then(|(_, it)| it.validity);
+        self.gate.certified_by(player).max(listed.map(|it| it.issued).unwrap_or_default())
     }
 
     /// Fails if a ban leaves its player in.
@@ -20,7 +22,11 @@ impl Ledger {
         if self.roster.find(ban.player).is_some_and(|it| self.roster.is_last(it.0)) {
             return Err(Rejected::LastVoter);
         }
-        let certified = self.last_certified(ban.player);
+        let certified = match self.gate.has_revoked(ban) {
+            // No recovery has given it up.
+            true => self.last_certificate(ban.player),
+            false => self.last_certified(ban.player),
+        };
         let is_outdated =
             certified > ban.issued && Some(certified) > self.gate.revoked_through(ban.player);
         if is_outdated { Err(Rejected::CertifiedLater(certified)) } else { Ok(()) }

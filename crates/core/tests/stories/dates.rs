@@ -408,6 +408,9 @@ fn nor_does_one_that_heard_of_its_ban_from_a_follower_and_its_status_says_so() {
 fn no_member_can_bring_back_a_ban_that_a_recovery_has_given_up() {
     let mut village = open_world(0);
     let OwnerCommand::Revoke(given_up) = ban(&village, 9, TODAY_S) else { unreachable!() };
+    let standing = ban(&village, 8, TODAY_S);
+    enact(&mut village, 0, &standing).unwrap();
+    village.run(3.0);
     village.isolate(&[1]);
     enact(&mut village, 0, &OwnerCommand::Revoke(given_up)).unwrap();
     village.run(3.0);
@@ -419,6 +422,7 @@ fn no_member_can_bring_back_a_ban_that_a_recovery_has_given_up() {
     village.with(1, |peer, now| peer.publish_change(now, Change::Revoke(given_up.into())));
     village.run(3.0);
     assert!(!village.with(1, is_banned));
+    assert_eq!(village.with(1, |peer, _| peer.check_effect(&standing)), Ok(()));
 
     let Err(Rejected::CertifiedLater(date)) =
         enact(&mut village, 1, &OwnerCommand::Revoke(given_up))
