@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use murmuration_chain::types::{PeerId, Position, Topic};
 use murmuration_module::{
-    Instance, Limits, LoadError, MachineError, Module, ModuleId, Ran, State, Verdict,
+    Instance, Limits, LoadError, MachineError, Module, ModuleId, Ran, State, Verbatim, Verdict,
 };
 use serde_json::value::RawValue;
 
@@ -72,17 +72,18 @@ pub(crate) struct Call<'a> {
 
 impl Call<'_> {
     /// The module's input, unless a move or a timer is no JSON that every language reads alike.
-    fn input(&self) -> Option<Vec<u8>> {
+    fn input(&self, abi: u32) -> Option<Vec<u8>> {
         let from;
         let (name, call, revealed) = match self.rule {
             Rule::Start => ("start", None, None),
-            Rule::Move(json) => ("move", Some(vetted(json)?), None),
-            Rule::Timer(json, revealed) => {
-                ("timer", Some(serde_json::from_slice(json).ok()?), revealed)
+            Rule::Move(json) => ("move", Some(vetted(json)?.get()), None),
+            Rule::Timer(json, revealed) if abi == 1 => {
+                ("timer", Some(serde_json::from_slice::<&RawValue>(json).ok()?.get()), revealed)
             }
+            Rule::Timer(json, revealed) => ("timer", Some(str::from_utf8(json).ok()?), revealed),
             Rule::Committed(name) => {
                 from = serde_json::value::to_raw_value(name).ok()?;
-                ("committed", Some(&*from), None)
+                ("committed", Some(from.get()), None)
             }
             Rule::Joined => ("joined", None, None),
             Rule::Left => ("left", None, None),
@@ -92,18 +93,27 @@ impl Call<'_> {
                     call["deleted"] = deleted.into();
                 }
                 from = serde_json::value::to_raw_value(&call).ok()?;
-                ("migrate", Some(&*from), None)
+                ("migrate", Some(from.get()), None)
             }
             #[cfg(feature = "member")]
             Rule::TryOut(entry) => {
                 from = serde_json::value::to_raw_value(&entry).ok()?;
-                ("try out", Some(&*from), None)
+                ("try out", Some(from.get()), None)
             }
         };
         let (key, account) =
             self.player.map_or((String::new(), ""), |it| (hex::encode(it.0.0), it.1));
         let topic = self.topic.map(Topic::to_string);
-        let input = (name, call, account, key, self.time_ms, self.position.0, topic, revealed);
+        let input = (
+            name,
+            call.map(Verbatim),
+            account,
+            key,
+            self.time_ms,
+            self.position.0,
+            topic,
+            revealed,
+        );
         serde_json::to_vec(&input).ok()
     }
 
@@ -113,7 +123,7 @@ impl Call<'_> {
         state: &mut State,
         limits: Limits,
     ) -> Result<Ran, MachineError> {
-        let Some(input) = self.input() else {
+        let Some(input) = self.input(rules.module().manifest().abi) else {
             let (timers, told, log) = Default::default();
             return Ok(Ran { verdict: Verdict::Malformed, steps: 0, timers, told, log });
         };

@@ -457,7 +457,7 @@ impl Replica {
             Verdict::Malformed => return Err("the rules do not know that call".into()),
         }
         ran.timers.into_iter().for_each(|it| self.set_timer(stage.world, it, sponsor));
-        ran.told.into_iter().for_each(|it| self.tell(stage, News::Told(crate::bytes_of(it))));
+        ran.told.into_iter().for_each(|it| self.tell(stage, News::Told(it.into())));
         Ok(())
     }
 

@@ -108,7 +108,7 @@ impl Replica {
                 self.record.ask_for_deposits(serial);
             }
         }
-        let timer = Timer { json: crate::bytes_of(timer.call), sponsor, ends_showdown };
+        let timer = Timer { json: timer.call.into(), sponsor, ends_showdown };
         if is_wish {
             self.wish(world, serial, timer);
         } else {

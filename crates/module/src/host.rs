@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 use crate::instrument::layout::{BASE, FLOOR_BYTES, MARKS, PAGE};
@@ -67,11 +68,11 @@ pub struct Host {
     /// What is left of each but the steps, which the code counts.
     pub(crate) left: Limits,
     /// Under ABI 1 no write may pass the state's limits. Later ones judge the state that the rule leaves.
-    pub(crate) bounds_each_write: bool,
+    pub(crate) is_abi_1: bool,
     pub(crate) manifest: Option<String>,
     pub(crate) verdict: Verdict,
     pub(crate) timers: Vec<Timer>,
-    pub(crate) told: Vec<Box<RawValue>>,
+    pub(crate) told: Vec<String>,
     pub(crate) log: Vec<String>,
     /// With the price of the call that it came from.
     pub(crate) halt: Option<(Halt, u64)>,
@@ -175,7 +176,7 @@ impl Host {
             input,
             inherited: None,
             left,
-            bounds_each_write: true,
+            is_abi_1: true,
             manifest: None,
             verdict,
             timers,
@@ -276,7 +277,7 @@ impl Host {
                 let value = guest.take(c, d)?;
                 self.count_written(b + d)?;
                 guest.walk(self.state()?, field, row, price::FORK_WRITTEN)?;
-                let is_bounded = self.bounds_each_write;
+                let is_bounded = self.is_abi_1;
                 self.state()?.write(field, row, &value, is_bounded).map_err(bad).map(|()| 0)
             }
             Import::Delete => {
@@ -331,6 +332,12 @@ impl Host {
         }
     }
 
+    /// A timer's or news' JSON. Under ABI 1 it may not have the one key that `RawValue` refuses.
+    fn keep(&self, json: &str) -> serde_json::Result<String> {
+        self.is_abi_1.then(|| serde_json::from_str::<&RawValue>(json)).transpose()?;
+        Ok(json.trim_ascii().into())
+    }
+
     fn say(&mut self, guest: &mut Guest, kind: u32, said: &[u8]) -> Result<(), Halt> {
         #[derive(Deserialize)]
         struct Wish {
@@ -354,9 +361,12 @@ impl Host {
             (3, _) => self.verdict = Verdict::Failed(Failure::Said, words(said)),
             (4, _) => {
                 take_one(&mut self.left.timers, "timers")?;
-                let (Wish { after_ms, showdown, draw }, call) =
-                    serde_json::from_str(checked("a timer")?)
-                        .map_err(|why| bad(format_args!("a timer is not valid: {why}")))?;
+                let (text, unfit) =
+                    (checked("a timer")?, |why| bad(format_args!("a timer is not valid: {why}")));
+                let (Wish { after_ms, showdown, draw }, IgnoredAny) =
+                    serde_json::from_str(text).map_err(unfit)?;
+                let call = json::parts(text).and_then(|it| Some(it.get(1)?.1));
+                let call = self.keep(call.unwrap_or_default()).map_err(unfit)?;
                 if draw && (after_ms > 0 || showdown.is_some()) {
                     return Err(bad("a draw has no delay and no showdown"));
                 }
@@ -364,7 +374,7 @@ impl Host {
             }
             (5, _) => {
                 take_one(&mut self.left.told, "pieces of news")?;
-                self.told.push(serde_json::from_str(checked("a piece of news")?).map_err(bad)?);
+                self.told.push(self.keep(checked("a piece of news")?).map_err(bad)?);
             }
             (6, _) => self.log.extend((self.log.len() < MAX_LOG_LINES).then(|| words(said))),
             _ => return Err(bad(format_args!("it said something of kind {kind}"))),

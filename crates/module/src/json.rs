@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::de::IgnoredAny;
+use serde::ser::{Error, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 use crate::limits::MAX_JSON_DEPTH;
@@ -87,7 +88,26 @@ pub(crate) fn parts(json: &str) -> Option<Vec<(Bytes, &str)>> {
     Some(parts)
 }
 
-/// The same by name. It gives none if any value has the one key that `RawValue` refuses, and stored patches rest on that.
+/// JSON that is serialised as it is, even with the one key that `RawValue` refuses. It must be of no more than the usual depth.
+pub struct Verbatim<'a>(pub &'a str);
+
+impl Serialize for Verbatim<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if let Ok(raw) = serde_json::from_str::<&RawValue>(self.0) {
+            return raw.serialize(out);
+        }
+        let parts = checked(self.0.as_bytes()).ok().and_then(parts);
+        let parts = parts.ok_or_else(|| S::Error::custom("it is not JSON"))?;
+        match self.0.trim_ascii_start().starts_with('[') {
+            true => out.collect_seq(parts.iter().map(|it| Verbatim(it.1))),
+            false => out.collect_map(
+                parts.iter().map(|it| (String::from_utf8_lossy(&it.0), Verbatim(it.1))),
+            ),
+        }
+    }
+}
+
+/// The same as [`parts`], by name. It gives none if any value has the one key that `RawValue` refuses, and stored patches rest on that.
 fn raw_members(json: &str) -> Option<BTreeMap<Bytes, &RawValue>> {
     serde_json::from_str(json).ok().or_else(|| {
         let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;

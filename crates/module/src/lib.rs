@@ -23,7 +23,7 @@ mod store;
 
 pub use floats::with_default_floats;
 pub use host::Host;
-pub use json::Shape;
+pub use json::{Shape, Verbatim};
 pub use limits::Limits;
 pub use machine::{Compiled, Machine, Portable, Stop};
 pub use memory::Memory;

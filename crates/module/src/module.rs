@@ -96,6 +96,11 @@ impl Module {
         &self.manifest
     }
 
+    /// Its custom section `murmuration-source`.
+    pub fn source(&self) -> &[u8] {
+        &self.program.source
+    }
+
     /// Something to run rules with. It takes its memory when it first does.
     pub fn instance(&self) -> Instance {
         Instance { module: self.clone(), machine: None }
@@ -283,7 +288,7 @@ impl Instance {
             };
         let mut host = Host {
             inherited: inherited.clone(),
-            bounds_each_write: self.module.manifest().abi == 1,
+            is_abi_1: self.module.manifest().abi == 1,
             ..Host::new(Some(state.clone()), Bytes::copy_from_slice(input), limits)
         };
         let steps = match program.run(&mut *machine, Entry::Rule, &mut host) {
@@ -301,7 +306,7 @@ impl Instance {
         if steps > limits.steps && !matches!(verdict, Verdict::Failed(..)) {
             verdict = Verdict::Failed(Failure::Steps, out_of_steps(limits.steps));
         }
-        let is_judged = verdict == Verdict::Taken && !host.bounds_each_write;
+        let is_judged = verdict == Verdict::Taken && !host.is_abi_1;
         if let Some(why) =
             host.state.as_ref().filter(|_| is_judged).and_then(|it| it.outgrows(state))
         {

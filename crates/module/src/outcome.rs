@@ -1,7 +1,6 @@
 //! What a module says of itself, and what comes of a rule.
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 /// A module's name: the BLAKE3 hash of its file. As text and as JSON it is in hexadecimal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,8 +82,8 @@ pub struct Ran {
     pub steps: u64,
     /// The timers that it set, in order.
     pub timers: Vec<Timer>,
-    /// The news that it told, in order.
-    pub told: Vec<Box<RawValue>>,
+    /// The JSON of the news that it told, in order.
+    pub told: Vec<String>,
     /// Its lines of log, whatever the verdict.
     pub log: Vec<String>,
 }
@@ -129,7 +128,7 @@ pub struct Timer {
     /// Whether it has no delay and no showdown, and waits for a random seed instead.
     pub draw: bool,
     /// The timer's own JSON.
-    pub call: Box<RawValue>,
+    pub call: String,
 }
 
 /// The terms of a showdown, as its rule chose them.

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::fields::{self, Source, Write};
 use crate::rules::Saved;
@@ -36,7 +35,7 @@ pub enum Refusal {
 
 /// The rule, its argument, the account, its key, the time, the position, the topic and a showdown's result.
 type Input<'a> =
-    (&'a str, &'a RawValue, String, Option<&'a str>, u64, u64, Option<String>, Option<Shown>);
+    (&'a str, IgnoredAny, String, Option<&'a str>, u64, u64, Option<String>, Option<Shown>);
 
 /// A showdown's result, by account.
 #[derive(Deserialize)]
@@ -114,14 +113,23 @@ impl Shown {
     }
 }
 
+/// The second item of a rule's input. `RawValue` would refuse one key, which a player can choose.
+fn call_in(input: &[u8]) -> Option<&str> {
+    let rest = &input[input.iter().position(|it| *it == b',')? + 1..];
+    let mut values = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+    values.next()?.ok()?;
+    str::from_utf8(rest[..values.byte_offset()].trim_ascii()).ok()
+}
+
 /// Runs the rule that `input` names. `inherited` is asked for a stored native game's state, in a migration.
 pub fn run<G: Versions>(
     input: &[u8],
     store: &Arc<dyn Source>,
     inherited: impl FnOnce() -> Option<Vec<u8>>,
 ) -> Result<Effects, Refusal> {
-    let (rule, call, account, player, now_ms, position, topic, shown): Input =
+    let (rule, IgnoredAny, account, player, now_ms, position, topic, shown): Input =
         serde_json::from_slice(input).map_err(|_| Refusal::Malformed)?;
+    let call = call_in(input).ok_or(Refusal::Malformed)?;
     let mut ctx = Context::new(None, Duration::from_millis(now_ms), Position(position));
     (ctx.account, ctx.topic, ctx.player) =
         (account, topic, player.and_then(|it| it.parse().ok()).unwrap_or(ctx.player));
@@ -133,21 +141,20 @@ pub fn run<G: Versions>(
     let mut state: G::Newest = match rule {
         "start" => Default::default(),
         "migrate" => {
-            let Migration { from } =
-                json::read(call.get().as_bytes()).or(Err(Refusal::Malformed))?;
+            let Migration { from } = json::read(call.as_bytes()).or(Err(Refusal::Malformed))?;
             ctx.lend(|at| migrate::<G>(from, store, inherited(), at, &mut effects)).0?
         }
         _ => fields::load(store, false).map_err(unloadable)?,
     };
     match rule {
         "move" => {
-            let action = json::read(call.get().as_bytes()).or(Err(Refusal::Malformed))?;
+            let action = json::read(call.as_bytes()).or(Err(Refusal::Malformed))?;
             state.check(&ctx, &action).map_err(|it| Refusal::Illegal(it.0))?;
             state.apply(&mut ctx, action);
         }
-        "timer" => state.timer(&mut ctx, inherited::timer(call.get()).ok_or(Refusal::Malformed)?),
+        "timer" => state.timer(&mut ctx, inherited::timer(call).ok_or(Refusal::Malformed)?),
         "committed" => {
-            let name: String = json::read(call.get().as_bytes()).or(Err(Refusal::Malformed))?;
+            let name: String = json::read(call.as_bytes()).or(Err(Refusal::Malformed))?;
             state.committed(&mut ctx, &name).map_err(|it| Refusal::Illegal(it.0))?;
         }
         "start" => state.start(&mut ctx),

@@ -1,6 +1,7 @@
 //! News as JSON.
 
-use murmuration_module::Entry;
+use murmuration_module::{Entry, Verbatim};
+use serde::de::IgnoredAny;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
@@ -104,7 +105,7 @@ pub(super) enum NewsReport<'a> {
         account: &'a str,
     },
     Told {
-        value: Option<&'a RawValue>,
+        value: Option<Verbatim<'a>>,
     },
     Patched {
         value: u32,
@@ -157,7 +158,12 @@ impl<'a> From<&'a News> for NewsReport<'a> {
             News::Logged(line) => Self::Logged { value: line },
             News::Presence { account, joined: true } => Self::Joined { account },
             News::Presence { account, joined: false } => Self::Left { account },
-            News::Told(json) => Self::Told { value: serde_json::from_slice(json).ok() },
+            News::Told(json) => Self::Told {
+                value: str::from_utf8(json)
+                    .ok()
+                    .filter(|it| serde_json::from_str::<IgnoredAny>(it).is_ok())
+                    .map(Verbatim),
+            },
             News::Patched(version) => Self::Patched { value: *version },
             News::Loaded(position) => Self::Loaded { position: position.0 },
             News::Waiting(cause, words) => Self::Waiting { cause: *cause, value: words },

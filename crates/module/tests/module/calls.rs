@@ -59,8 +59,8 @@ fn only_a_rule_that_is_taken_changes_anything() {
         state.value_at(&[""; 0]).unwrap(),
         r#"{"land":{"2":20,"7":70,"10":100,"x":1},"turn":3}"#
     );
-    assert_eq!((ran.timers[0].after_ms, ran.timers[0].call.get()), (5, r#"["tick"]"#));
-    assert_eq!(ran.told[0].get(), r#"{"won":1}"#);
+    assert_eq!((ran.timers[0].after_ms, ran.timers[0].call.as_str()), (5, r#"["tick"]"#));
+    assert_eq!(ran.told[0].as_str(), r#"{"won":1}"#);
     for (end, wanted) in [
         ("(call $say (i32.const 1) «no»)", Verdict::Refused("no".into())),
         ("(call $say (i32.const 2) «»)", Verdict::Malformed),

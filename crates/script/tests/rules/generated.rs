@@ -67,7 +67,7 @@ fn generated_rules_do_the_same_to_tables_to_plain_fields_and_to_plain_objects() 
             let call = json!(["act", rng.usize(..RULES), a, b]);
             let play = |game: &mut Playing| {
                 let ran = game.play(call.clone());
-                let told = ran.told.iter().map(|it| serde_json::from_str(it.get()).unwrap());
+                let told = ran.told.iter().map(|it| serde_json::from_str(it).unwrap());
                 (ran.verdict == Verdict::Taken, Vec::<serde_json::Value>::from_iter(told))
             };
             let mut expected = play(&mut model);

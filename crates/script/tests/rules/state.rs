@@ -11,7 +11,7 @@ fn any_name_is_an_ordinary_key() {
         let mut game = Playing::evaluating();
         let code = "for (const it of [this.t, this.d, (this.x = {})]) { ctx.tell([a in it, it[a] ?? null]); (it[a] ??= {})[a] = 1; }";
         let ran = game.play(json!(["act", code, key]));
-        assert_eq!(Vec::from_iter(ran.told.iter().map(|it| it.get())), ["[false,null]"; 3]);
+        assert_eq!(Vec::from_iter(ran.told.iter().map(String::as_str)), ["[false,null]"; 3]);
         let each = json!({ key: { key: 1 } });
         assert_eq!(game.json(), json!({"t": each, "d": each, "x": each, "l": []}));
         assert_eq!(game.act("ctx.tell([{ ...this.t }, { ...this.d }])"), json!([each, each]));
@@ -79,7 +79,7 @@ fn any_json_that_a_player_sends_is_read_as_json_parse_reads_it() {
             format!("ctx.tell(JSON.stringify(a) === JSON.stringify(JSON.parse({})))", json!(json));
         let input = format!(r#"["move",["act",{},{json}],"","",0,0,null,null]"#, json!(code));
         let ran = game.instance.run(&mut game.state, input.as_bytes(), Limits::RULE).unwrap();
-        assert_eq!(Vec::from_iter(ran.told.iter().map(|it| it.get())), ["true"], "{json}");
+        assert_eq!(Vec::from_iter(ran.told.iter().map(String::as_str)), ["true"], "{json}");
     }
 }
 
@@ -102,8 +102,8 @@ fn a_rule_has_its_context_and_sets_timers() {
         showdown({ name: 7, commitMs: 2, revealMs: 3, players: [ctx.player] }, 'ring');
         ctx.tell([ctx.account, ctx.position, ctx.topic, ctx.revealed])";
     let ran = game.play(json!(["act", code, null]));
-    assert_eq!((ran.told[0].get(), &*ran.log[0]), (r#"["ann",7,null,null]"#, r#"at {"now":5}"#));
-    let timers = Vec::from_iter(ran.timers.iter().map(|it| (it.after_ms, it.call.get())));
+    assert_eq!((ran.told[0].as_str(), &*ran.log[0]), (r#"["ann",7,null,null]"#, r#"at {"now":5}"#));
+    let timers = Vec::from_iter(ran.timers.iter().map(|it| (it.after_ms, it.call.as_str())));
     assert_eq!(timers, [(1, r#"["ring",[1]]"#), (2, r#"["ring"]"#)]);
     let showdown = ran.timers[1].showdown.clone().unwrap();
     assert_eq!((&*showdown.name, showdown.reveal_ms, showdown.players), ("7", 3, vec![[0xab; 32]]));
@@ -125,10 +125,10 @@ fn any_number_is_stored_as_javascript_writes_it_and_comes_back() {
         let texts = Vec::from_iter((0..300).map(|_| number()));
         let ran =
             game.play(json!(["act", "ctx.tell(JSON.stringify(this.l = a.map(Number)))", texts]));
-        assert_eq!(json!(game.state.value_at(&["l"])).to_string(), ran.told[0].get());
+        assert_eq!(json!(game.state.value_at(&["l"])).to_string(), ran.told[0].as_str());
         assert_eq!(
             json!(game.act("ctx.tell(JSON.stringify(this.l))")).to_string(),
-            ran.told[0].get()
+            ran.told[0].as_str()
         );
     }
 }
@@ -161,7 +161,7 @@ fn a_move_has_the_steps_for_ordinary_searches_and_sorts() {
     {
         let ran = game.play(json!(["act", code.replace("SIZE", &size.to_string()), 0]));
         assert_eq!(
-            (ran.verdict, ran.told[0].get()),
+            (ran.verdict, ran.told[0].as_str()),
             (Verdict::Taken, &*size.to_string()),
             "{code}"
         );

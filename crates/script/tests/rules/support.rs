@@ -64,7 +64,7 @@ impl Playing {
     pub fn act(&mut self, code: &str) -> Value {
         let ran = self.play(json!(["act", code, null]));
         assert_eq!(ran.verdict, Verdict::Taken, "{code}");
-        ran.told.last().map_or(Value::Null, |it| serde_json::from_str(it.get()).unwrap())
+        ran.told.last().map_or(Value::Null, |it| serde_json::from_str(it).unwrap())
     }
 
     /// Why the move failed. It must change nothing.
