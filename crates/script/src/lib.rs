@@ -14,6 +14,7 @@
 //! | `../quickjs` | Joins QuickJS to the host, and has the script that builds `quickjs.wasm` |
 
 mod imports;
+mod namespaces;
 mod output;
 mod section;
 mod translate;
@@ -75,11 +76,19 @@ pub fn build(path: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
 
 fn pack(path: &Path) -> Result<Vec<u8>, BuildError> {
     let mut files = Files::new(path)?;
-    let mut games = Vec::new();
+    let (mut games, mut texts) = (Vec::new(), Vec::new());
     while let Some((path, name)) = files.get(games.len()) {
         let text = read(&path)?;
         let resolve = &mut |wanted: &str| files.resolve(&path, wanted);
         games.push(translate(&path, name, &text, resolve)?);
+        texts.push((path, text));
+    }
+    for (writer, (path, text)) in games.iter().zip(texts) {
+        if let Some(mistake) =
+            games.iter().find_map(|it| it.constants.replaced_by(&writer.constants))
+        {
+            return Err(mistake.in_file(&path, &text));
+        }
     }
     files.require_exports(&games)?;
     let game = serde_json::Value::from(games[0].source.name.as_str());

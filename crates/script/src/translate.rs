@@ -12,6 +12,7 @@ use oxc_span::SourceType;
 use oxc_syntax::module_record::ModuleRecord;
 use oxc_transformer::{TransformOptions, Transformer};
 
+use crate::namespaces::{self, Constants};
 use crate::section::Source;
 use crate::{BuildError, Mistake, typescript};
 
@@ -29,6 +30,7 @@ pub(crate) struct Translated {
     pub typed_exports: Vec<String>,
     /// The files whose exports it passes on whole.
     pub passes_on: Vec<String>,
+    pub constants: Constants,
 }
 
 /// One name that a file imports, or passes on.
@@ -51,13 +53,15 @@ pub(crate) fn translate(
         Some("json") => json(text),
         _ => Err(Mistake(0, "a file of rules must end in .js, .mjs, .ts, .mts or .json".into())),
     };
-    let mut translated = translated.map_err(|Mistake(offset, words)| BuildError::Mistake {
-        path: path.into(),
-        line: line_at(text, offset),
-        words,
-    })?;
+    let mut translated = translated.map_err(|it| it.in_file(path, text))?;
     translated.source.name = name;
     Ok(translated)
+}
+
+impl Mistake {
+    pub fn in_file(self, path: &Path, text: &str) -> BuildError {
+        BuildError::Mistake { path: path.into(), line: line_at(text, self.0), words: self.1 }
+    }
 }
 
 fn line_at(text: &str, offset: usize) -> usize {
@@ -95,6 +99,7 @@ fn script(
     require_none(checked.diagnostics.errors())?;
     let scoping = checked.semantic.into_scoping();
     let unsure = typescript::survey(&program, &scoping)?;
+    let constants = namespaces::survey(&program, &scoping)?;
     let transformer = Transformer::new(&allocator, path, &TransformOptions::default());
     // Its warnings say what it has translated wrongly.
     require_none(transformer.build_with_scoping(scoping, &mut program).diagnostics.iter())?;
@@ -117,7 +122,14 @@ fn script(
     let stars = plain.star_export_entries.iter().flat_map(|it| &it.module_request);
     let (exports, passes_on) = (exports(&plain), stars.map(|it| it.name.to_string()).collect());
     let source = Source { code: printed.code, mappings, ..Source::default() };
-    Ok(Translated { source, imports: imports(&program), exports, typed_exports, passes_on })
+    Ok(Translated {
+        source,
+        imports: imports(&program),
+        exports,
+        typed_exports,
+        passes_on,
+        constants,
+    })
 }
 
 fn exports(record: &ModuleRecord<'_>) -> Vec<String> {

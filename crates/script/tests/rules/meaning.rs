@@ -52,6 +52,13 @@ fn what_would_mean_something_else_is_refused_with_its_line() {
             "namespace N { export enum E { A } } namespace N { export enum E { B = 1 } }",
             "one block",
         ),
+        ("namespace N { export const a = 1, b = () => a; } (N as any).a = 2;", "write N.a"),
+        ("namespace N.M { export const a = 1, b = () => a; } (N.M['a'] as any)++;", "write M.a"),
+        ("namespace N { export const a = 1, b = () => a; } Object.assign(N, {});", "write N.a"),
+        (
+            "namespace N { export const a = function (this: any) { return this; }; a(); }",
+            "write N.a",
+        ),
         ("enum E { E = 2, B = E + [1].length }", "its own name"),
         ("import * as prices from './a.json'; prices[0];", "only a default export"),
         ("enum E { A = +'5' }", "write the number"),
