@@ -11,9 +11,9 @@ use murmuration_client::showdown::Tally;
 use murmuration_module::Manifest;
 use serde::Deserialize;
 
-use self::plain::{Plain, plain};
 #[cfg(feature = "member")]
-pub(crate) use self::plain::{items, members};
+pub(crate) use self::plain::members;
+use self::plain::{Plain, plain};
 use crate::record::{Player, Standing};
 use crate::replica::Replica;
 use crate::snapshot::{Clock, sections_of};

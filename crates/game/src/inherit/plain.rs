@@ -43,7 +43,7 @@ pub(crate) fn members(json: &str) -> Option<Vec<(&str, &str)>> {
     input.deserialize_map(Members).ok().filter(|_| input.end().is_ok())
 }
 
-pub(crate) fn items(json: &str) -> Option<Vec<&str>> {
+fn items(json: &str) -> Option<Vec<&str>> {
     Some(
         serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect(),
     )

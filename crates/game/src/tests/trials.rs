@@ -107,9 +107,20 @@ fn a_kept_field_may_not_hide_a_method_or_a_getter() {
 
 #[test]
 fn a_changed_migration_is_not_skipped_without_a_word() {
-    let mut town = played(&migrating("super.migrate(ctx, old);"));
-    let changed = migrating("super.migrate(ctx, old); this.total *= 2;");
-    assert_needs_consent(&mut town, &changed, "static version", "skipped-migration");
+    let usual = migrating("super.migrate(ctx, old); this.note = 'é';");
+    let changed = migrating("super.migrate(ctx, old); this.note = 'é'; this.total *= 2;");
+    for first in [usual.clone(), of_abi_1(&usual)] {
+        assert_eq!(played(&first).activate(0, &usual, false), Outcome::Taken);
+        assert_needs_consent(&mut played(&first), &changed, "static version", "skipped-migration");
+    }
+}
+
+#[test]
+fn nor_is_a_changed_migration_in_rust() {
+    let [second, changed] = ["bank2", "bank2_again"].map(|it| Bytes::from(test_games::module(it)));
+    let mut town = played(&second);
+    assert_eq!(town.activate(0, &second, false), Outcome::Taken);
+    assert_needs_consent(&mut town, &changed, "`VERSION`", "skipped-migration");
 }
 
 #[test]
@@ -265,11 +276,146 @@ fn a_new_member_does_not_hide_a_dropped_one_that_had_the_same_value() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken")]
-fn known_issue_a_migration_may_overwrite_every_row_with_a_default_that_is_not_zero() {
-    let rows = "{ ann: { gold: 500 }, bob: { gold: 20 } }";
-    let (mut town, patch) = row_by_row("", rows, "this.rows[who] = { ...it, gold: 100 };");
-    assert_needs_consent(&mut town, &patch, "gold", "rows");
+fn keys_are_missed_although_they_are_elsewhere_or_their_object_began_with_one_or_more_is_lost() {
+    let act = "for (const [who, gold] of [[ANN, 500], [BOB, 20]]) { this.purses[who] = { gold, pet: 'cat' }; this.ranks[who] = gold + 1; }";
+    let by_index = "this.purses = { ...Object.values(old.purses) };";
+    for (tables, names) in [
+        ("", ["'ann'", "'bob'"]),
+        ("'purses', 'ranks'", ["'ann'", "'bob'"]),
+        ("'purses'", ["70", "90"]),
+    ] {
+        let act = act.replace("ANN", names[0]).replace("BOB", names[1]);
+        for (purses, migration) in [
+            ("{}", format!("{by_index} for (const it in old.ranks) this.ranks[it] *= 3;")),
+            ("{ zed: { gold: 1, pet: 'ox' } }", by_index.into()),
+            (
+                "{}",
+                format!("{by_index} for (const it of Object.values(this.purses)) delete it.pet;"),
+            ),
+        ] {
+            let fields = format!("static tables = [{tables}]; purses = {purses}; ranks = {{}}");
+            let members = format!(
+                "static version = 2; {fields}; migrate(ctx, old) {{ super.migrate(ctx, old); {migration} }}"
+            );
+            let mut town = played(&acting(&fields, &act));
+            assert_needs_consent(&mut town, &acting(&members, ""), "as a key", "purses");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_hide_dropped_text_or_values_that_differ() {
+    let rows = "{ ann: { hasPaid: true, pet: 'cat' }, bob: { hasPaid: false, pet: 'cat' } }";
+    for (row, words) in [
+        ("{ pet: it.pet, wantsHints: true, isBanned: false }", "1 more of `rows.*.hasPaid`"),
+        ("{ hasPaid: it.hasPaid, avatar: 'cat' }", "1 more of `rows.*.pet`"),
+    ] {
+        let (mut town, patch) = row_by_row("", rows, &format!("this.rows[who] = {row};"));
+        assert_needs_consent(&mut town, &patch, words, "rows");
+    }
+}
+
+#[test]
+fn a_migration_overwrites_no_value_with_one_that_does_not_follow_from_it() {
+    let rows = "{ ann: { gold: 500, rate: 0.5, role: 'boss', bag: { axe: 2, rope: 3 } }, bob: { gold: 20, rate: 1.5, role: 'guest', bag: { saw: 4 } } }";
+    for tables in ["", "'rows'"] {
+        for (members, words) in [
+            ("gold: 100", "whatever it was, with 1 more of `rows.*.gold`"),
+            ("gold: who === 'ann' ? 100 : 200", "`rows.ann.gold` would be overwritten"),
+            ("rate: 2.5", "`rows.ann.rate` would be overwritten"),
+            ("role: 'user'", "`rows.ann.role` would be overwritten"),
+            ("bag: Object.values(it.bag)", "`rows.ann.bag.axe` would be dropped as a key"),
+        ] {
+            let step = format!("this.rows[who] = {{ ...it, {members} }};");
+            let (mut town, patch) = row_by_row(tables, rows, &step);
+            assert_needs_consent(&mut town, &patch, words, "rows");
+        }
+        for members in [
+            "gold: Math.min(it.gold, 10)",
+            "gold: Math.floor(it.gold / 1000) + 1",
+            "coins: it.gold, gold: 100",
+            "rate: Math.ceil(it.rate), role: it.role === 'guest' ? 'visitor' : 'admin'",
+            "bag: Object.entries(it.bag)",
+            "bag: who === 'ann' ? { tool: it.bag.axe, cord: it.bag.rope } : it.bag",
+        ] {
+            let step = format!("this.rows[who] = {{ ...it, {members} }};");
+            let (mut town, patch) = row_by_row(tables, rows, &step);
+            assert_eq!(town.activate(0, &patch, false), Outcome::Taken, "{members}");
+        }
+    }
+}
+
+#[test]
+fn a_migration_may_set_a_fields_member_only_if_no_rule_has_changed_it() {
+    let patch = acting("static version = 2; migrate() { this.tax = { rate: 7 }; }", "");
+    for abi in [1, 2] {
+        let [untouched, raised] =
+            ["", "this.tax.rate++;"].map(|it| of_abi(abi, &acting("tax = { rate: 5 }", it)));
+        assert_eq!(played(&untouched).activate(0, &of_abi(abi, &patch), false), Outcome::Taken);
+        assert_needs_consent(&mut played(&raised), &of_abi(abi, &patch), "overwritten", "tax");
+    }
+}
+
+#[test]
+fn an_overwritten_member_is_found_among_many_in_a_large_table_and_a_join_is_no_loss() {
+    let fields = "static tables = ['rows', 'names']; rows = {}; names = {}";
+    let start = "start() { for (let it = 0; it < 20000; it++) {
+        this.rows[it] = Object.fromEntries([...'abcdefghz'].map((name) => [name, it + 7])); this.names[`n${it}`] = it; } }";
+    let patch = |last: &str| {
+        let scale = "for (const name of 'abcdefgh') row[name] *= 3;";
+        let migration = format!(
+            "super.migrate(ctx, old); for (const it of Object.values(old.names)) {{ const row = this.rows[it]; if (row) {{ {scale} {last} }} }}"
+        );
+        class(&format!("static version = 2; {fields}; migrate(ctx, old) {{ {migration} }}"))
+    };
+    let first = class(&format!("{fields}; {start}"));
+    assert_eq!(played(&first).activate(0, &patch(""), false), Outcome::Taken);
+    let everywhere = "super.migrate(ctx, old); for (const row of Object.values(this.rows)) {
+        for (const name of 'abcdefgh') row[name] *= 3; row.z = 1; }";
+    let patch =
+        class(&format!("static version = 2; {fields}; migrate(ctx, old) {{ {everywhere} }}"));
+    assert_needs_consent(&mut played(&first), &patch, "19999 more of `rows.*.z`", "rows");
+}
+
+#[test]
+fn a_timer_is_tried_on_the_state_that_those_before_it_leave() {
+    let rules = |last: &str| {
+        let members = format!(
+            "crops = {{}}; ripen() {{ this.crops.first = {{ worth: 9 }}; }} reap() {{ this.crops.first.worth++; {last} }}"
+        );
+        acting(&members, "ctx.after(1e9, 'reap'); ctx.after(1e8, 'ripen');")
+    };
+    let mut town = played(&rules(""));
+    assert_needs_consent(&mut town, &rules("this.barn.push(1);"), r#"["reap"]"#, "failing-timers");
+}
+
+#[test]
+fn a_timer_that_only_the_patch_refuses_or_that_was_not_tried_needs_consent() {
+    let rules = |count: u32, body: &str| {
+        let act = format!("for (let it = 0; it < {count}; it++) ctx.after(1e9, 'repay');");
+        acting(&format!("repay() {{ {body} }}"), &act)
+    };
+    let [refusing, reworded] =
+        ["no", "never"].map(|it| rules(1, &format!("throw new Illegal('{it}');")));
+    let mut town = played(&rules(1, ""));
+    assert_needs_consent(&mut town, &refusing, "refuse it", "failing-timers");
+    assert_eq!(played(&refusing).activate(0, &reworded, false), Outcome::Taken);
+    // The first trial is enough, since a second would take as long again.
+    let endless = rules(20, "for (const all = new Uint8Array(1 << 20); ; ) all.fill(1);");
+    let outcome = played(&endless).activate(0, &endless, false);
+    assert!(matches!(&outcome, Outcome::Illegal(it) if it.ends_with("`--accept untried-timers`")));
+}
+
+#[test]
+fn a_key_that_no_row_can_have_is_named_so_that_a_migration_can_shorten_it() {
+    let mut town = played(&acting("names = {}", "this.names['n'.repeat(2000)] = 5;"));
+    let table = "static version = 2; static tables = ['names']; names = {}";
+    let plain = format!("{table}; migrate(ctx, old) {{ super.migrate(ctx, old); }}");
+    let outcome = town.activate(0, &acting(&plain, ""), false);
+    assert!(matches!(&outcome, Outcome::Illegal(it) if it.contains("names.nnn")), "{outcome:?}");
+    let short = "for (const it in old.names) this.names[it.slice(0, 99)] = old.names[it];";
+    let patch = acting(&format!("{table}; migrate(ctx, old) {{ {short} }}"), "");
+    assert_needs_consent(&mut town, &patch, "as a key", "names");
 }
 
 #[test]
@@ -463,36 +609,51 @@ fn a_random_patch_of_a_random_state_is_refused_or_keeps_every_value() {
     assert!(outcomes.iter().all(|it| *it > 30), "{outcomes:?}");
 }
 
-/// A module of ABI 1 has no hash of its migration, and nor has one in Rust (journal 8109).
+/// It has had its one turn, as a move that fails has (journal 9412).
 #[test]
-#[should_panic(expected = "the changed migration is skipped")]
-fn known_issue_after_abi_1_a_changed_migration_is_skipped_without_a_word() {
-    let mut town = played(&of_abi_1(&migrating("super.migrate(ctx, old);")));
-    let outcome = town.activate(0, &migrating("super.migrate(ctx, old); this.total *= 2;"), false);
-    let is_skipped = outcome == Outcome::Taken && town.read(0, &["total"]) == 11;
-    assert!(!is_skipped, "the changed migration is skipped");
+#[should_panic(expected = "the timer is lost")]
+fn known_issue_a_timer_whose_rule_has_failed_does_not_run_once_that_is_mended() {
+    let rules = |body| acting(&format!("paid = 0; pay() {{ {body} }}"), "ctx.after(1, 'pay');");
+    let mut town = played(&rules("this.piad.more++;"));
+    town.round();
+    assert!(town.peers[0].news.iter().any(|it| matches!(it.news, News::Failed(_))));
+    assert_eq!(town.activate(0, &rules("this.paid++;"), false), Outcome::Taken);
+    town.round();
+    assert_eq!(town.read(0, &["paid"]), 1, "the timer is lost");
 }
 
-/// The parser of a rule's effects refuses that key at any depth (journal 8218).
+const ODD_KEY: &str = "$serde_json::private::RawValue";
+
 #[test]
-#[should_panic(expected = "the rule has failed")]
-fn known_issue_a_rule_cannot_tell_of_an_object_with_one_name() {
-    let told = |name: &str| {
-        let act = format!("ctx.tell({{ '{name}': 1 }}); this.count++;");
-        played(&acting("count = 0", &act)).read(0, &["count"])
-    };
-    assert_eq!(told("axe"), 1);
-    assert_eq!(told("$serde_json::private::RawValue"), 1, "the rule has failed");
+fn a_timer_and_news_may_have_any_key_from_abi_2_on() {
+    let value = json!([{ "a": [1, { ODD_KEY: "2" }] }]);
+    let ring = "rung = null; ring(ctx, it) { this.rung = JSON.stringify(it); ctx.tell(it); }";
+    let module = acting(ring, &format!("ctx.after(1, 'ring', {value});"));
+    let [mut old, mut town] = [of_abi_1(&module), module].map(|it| played(&it));
+    [&mut old, &mut town].into_iter().for_each(Town::round);
+    assert_eq!(
+        [old.read(0, &["rung"]), town.read(0, &["rung"])],
+        [json!(null), json!(value.to_string())]
+    );
+    let told = town.peers[0].news.iter().find(|it| matches!(it.news, News::Told(_))).unwrap();
+    assert!(crate::Line::of(told).to_string().contains(&value.to_string()));
 }
 
-/// TypeScript's own output reads the constant from the namespace each time (journal 8413).
+#[test]
+fn no_key_that_a_player_chooses_hides_a_loss() {
+    let first = acting("bag = {}", &format!("this.bag = {{ axe: 5, odd: {{ '{ODD_KEY}': 1 }} }};"));
+    let patch = "static version = 2; migrate(ctx, old) { this.bag = { odd: old.bag.odd }; }";
+    assert_needs_consent(&mut played(&first), &acting(patch, ""), "`bag.axe` would be", "bag");
+}
+
+/// TypeScript's own output reads the constant from the namespace each time, and no alias is followed (journal 9409).
 #[test]
 #[should_panic(expected = "the namespace has kept its old constant")]
-fn known_issue_a_namespace_does_not_see_its_constant_replaced_from_outside() {
+fn known_issue_a_namespace_does_not_see_its_constant_replaced_through_an_alias() {
     let file = tempfile::Builder::new().suffix(".ts").tempfile().unwrap();
     let source = r#"import { Game } from "murmuration-peer";
         namespace Shop { export const price = 1; export function cost() { return price; } }
-        (Shop as any).price = 2;
+        const alias: any = Shop; alias.price = 2;
         export default class extends Game { static moves = { act: [] }; paid = 0; act() { this.paid = Shop.cost(); } }"#;
     std::fs::write(&file, source).unwrap();
     let town = played(&murmuration_script::build(file.path()).unwrap().into());

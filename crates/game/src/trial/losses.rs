@@ -2,21 +2,24 @@
 //!
 //! A value is *gone* if its place is, or now holds null, zero or what new rules begin with there. That is no loss if the
 //! value has *arrived* at another place, as when a field is renamed. A key that rules have added is data too, and must
-//! arrive likewise. Any other change is taken to be the migration's purpose.
+//! arrive likewise. Any other change is the migration's purpose, unless a [doubt](super::doubts) finds that the old value
+//! has had no part in it.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use bytes::Bytes;
 use murmuration_module::{Field, State};
 
+use super::doubts::Doubt;
 use super::harms::{ANY, Harms};
-use crate::inherit::{items, members};
 
 const DROPPED: &str = "would be dropped";
 const EMPTIED: &str = "would be emptied, or go back to its initial value";
 const ZEROED: &str = "would be reset to zero, false or no text";
 const REVIVED: &str = "was deleted or emptied by a rule, and would come back";
-const UNKEYED: &str = "would be dropped as a key, so nothing would say whose its values are";
+const REPLACED: &str = "would be overwritten, whatever it was";
+pub(super) const UNKEYED: &str =
+    "would be dropped as a key, so nothing would say whose its values are";
 
 /// What is at one place before and after, and what the old and the new rules begin with there.
 #[derive(Clone, Copy)]
@@ -45,7 +48,7 @@ struct Around {
 }
 
 /// The names that lead to a place, and whether each is a key or an index.
-type Path = Vec<(String, bool)>;
+pub(super) type Path = Vec<(String, bool)>;
 
 fn pattern(path: &Path) -> Vec<String> {
     path.iter().map(|(name, is_key)| if *is_key { ANY.into() } else { name.clone() }).collect()
@@ -67,42 +70,11 @@ struct Gone {
     path: Path,
     was_listed: bool,
     was_initial: bool,
+    /// It is a key that may also be the name of a member, which a migration is free to change.
+    may_be_name: bool,
 }
 
-/// Flags or whole numbers of one pattern that are gone and seem to have arrived. If all are equal, that may be chance.
-pub(super) struct Doubt {
-    first: Gone,
-    count: usize,
-    is_uniform: bool,
-}
-
-impl Doubt {
-    /// The state with another value in place of the first.
-    pub fn vary(&self, state: &State) -> Option<State> {
-        let Gone { json, path, .. } = &self.first;
-        let (field, mut names) = (&path[0].0, path[1..].iter().map(|it| &*it.0));
-        let (row, whole) = match state.field(field)? {
-            Field::Plain(json) => (None, json),
-            Field::Table => names.next().and_then(|it| Some((Some(it), state.row(field, it)?)))?,
-        };
-        let part = names.try_fold(whole, |json, name| parts(Some(json))?.remove(name))?;
-        let at = part.as_ptr().addr() - whole.as_ptr().addr();
-        let varied = [&whole[..at], &other_than(json)?, &whole[at + part.len()..]].concat();
-        let mut state = state.clone();
-        state.put(field, row, varied.as_bytes()).ok().map(|_| state)
-    }
-
-    pub fn confirm(&self, harms: &mut Harms) {
-        (0..self.count).for_each(|_| note(harms, self.first.harm, &self.first.path));
-    }
-}
-
-fn other_than(json: &str) -> Option<String> {
-    let flag = json.parse().ok().map(|it: bool| (!it).to_string());
-    flag.or_else(|| json.parse().ok().map(|it: i32| (it ^ 1).to_string()))
-}
-
-fn note(harms: &mut Harms, harm: &'static str, path: &Path) {
+pub(super) fn note(harms: &mut Harms, harm: &'static str, path: &Path) {
     let place = || Vec::from_iter(path.iter().map(|it| &*it.0)).join(".");
     harms.note(pattern(path), harm, || format!("`{:.200}` {harm}", place()));
 }
@@ -119,16 +91,17 @@ struct Search {
     names: HashSet<String>,
     /// The patterns where some value has become another that is not zero. A zero there is just such a result.
     converted: HashSet<Vec<String>>,
+    doubts: BTreeMap<(Vec<String>, &'static str), Doubt>,
     losses: Harms,
 }
 
 /// The members of an object, or the items of an array by their indices.
-fn parts(json: Option<&str>) -> Option<BTreeMap<String, &str>> {
-    match json?.as_bytes().first()? {
-        b'{' => Some(members(json?)?.into_iter().map(|it| (unquoted(it.0), it.1)).collect()),
-        b'[' => Some((0..).map(|it: usize| it.to_string()).zip(items(json?)?).collect()),
-        _ => None,
-    }
+pub(super) fn parts(json: Option<&str>) -> Option<BTreeMap<String, &str>> {
+    // Half of a surrogate pair must not make two names one.
+    let name = |it: Bytes| {
+        String::from_utf8(it.into()).unwrap_or_else(|it| it.as_bytes().escape_ascii().to_string())
+    };
+    Some(State::parts_of(json?)?.into_iter().map(|it| (name(it.0), it.1)).collect())
 }
 
 /// Rust writes 1.0 where JavaScript writes 1.
@@ -149,7 +122,7 @@ fn pieces(text: &str) -> impl Iterator<Item = String> {
     text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase)
 }
 
-fn unquoted(json: &str) -> String {
+pub(super) fn unquoted(json: &str) -> String {
     serde_json::from_str(json).unwrap_or_else(|_| json.to_owned())
 }
 
@@ -161,7 +134,16 @@ impl Search {
             path: self.path.clone(),
             was_listed: around.was_listed,
             was_initial: place.old_initial.map(value) == place.before.map(value),
+            may_be_name: harm == UNKEYED && !around.was_keyed,
         });
+    }
+
+    /// The value or the key at a `path` has become this `result`, perhaps by chance.
+    fn doubt(&mut self, harm: &'static str, path: &Path, json: &str, result: &str) {
+        let mut pattern = pattern(path);
+        pattern.pop_if(|_| harm == UNKEYED);
+        let doubt = self.doubts.entry((pattern, harm));
+        doubt.or_insert_with(|| Doubt::new(harm, path, json)).add(json, result);
     }
 
     fn arrive(&mut self, arrival: Arrival, json: String) {
@@ -175,30 +157,28 @@ impl Search {
     }
 
     fn finish(mut self) -> (Harms, Vec<Doubt>) {
-        let mut doubts = BTreeMap::<_, Doubt>::new();
         let (mut words, mut last) = (HashSet::new(), Path::new());
         if self.gone.iter().any(|it| it.harm == UNKEYED) {
             let values = self.arrived.keys().map(|it| unquoted(&it.1));
             values.chain(self.names.iter().cloned()).for_each(|it| words.extend(pieces(&it)));
         }
         for gone in std::mem::take(&mut self.gone) {
-            let Gone { json, harm, path, was_listed, was_initial } = &gone;
+            let Gone { json, harm, path, was_listed, was_initial, may_be_name } = &gone;
             let is_excused = if *harm == UNKEYED {
-                // If a value under the key is lost, that has been said.
-                last.starts_with(path) || pieces(json).all(|it| words.contains(&it))
+                // If all under the key is lost, that has been said.
+                let is_said = if *may_be_name { last.starts_with(path) } else { last == *path };
+                let may_have_arrived = *may_be_name || pieces(json).all(|it| words.contains(&it));
+                if may_have_arrived && !is_said {
+                    self.doubt(UNKEYED, path, json, "");
+                }
+                is_said || may_have_arrived
             } else if *harm == ZEROED && self.converted.contains(&pattern(path))
                 || *was_initial && self.take(Arrival::Initial, json.clone())
             {
                 true
             } else if self.take(Arrival::Value, json.clone()) {
-                let pattern = pattern(path);
-                if let Some(doubt) = doubts.get_mut(&pattern) {
-                    doubt.count += 1;
-                    doubt.is_uniform &= doubt.first.json == *json;
-                } else if other_than(json).is_some() {
-                    doubts.insert(pattern, Doubt { first: gone, count: 1, is_uniform: true });
-                }
-                continue;
+                self.doubt(harm, path, json, json);
+                true
             } else {
                 *was_listed && self.take(Arrival::Key(path[0].0.clone()), unquoted(json))
             };
@@ -207,8 +187,8 @@ impl Search {
                 last = gone.path;
             }
         }
-        let mut doubts = Vec::from_iter(doubts.into_values().filter(|it| it.is_uniform));
-        doubts.sort_by_key(|it| (it.first.json.parse::<bool>().is_err(), Reverse(it.count)));
+        let mut doubts = Vec::from_iter(self.doubts.into_values());
+        doubts.sort_by_key(Doubt::rank);
         (self.losses, doubts)
     }
 
@@ -241,8 +221,12 @@ impl Search {
                     Some(_) if is_initial || !has_content => Some(EMPTIED),
                     Some(_) if new_parts.is_some() || around.has_shrunk => Some(DROPPED),
                     Some(_) if is_zeroed => Some(ZEROED),
-                    Some(_) => {
+                    Some(now) => {
                         self.converted.insert(pattern(&self.path));
+                        // Only an assignment sets a whole field to what is not its initial value, and that is no slip.
+                        if !is_field && place.old_initial.map(value) != before {
+                            self.doubt(REPLACED, &self.path.clone(), it, now);
+                        }
                         None
                     }
                 };
@@ -291,7 +275,9 @@ impl Search {
                 self.enter(name, Place { before, after, old_initial, initial }, around, false);
             }
         }
-        if around.was_keyed && after.is_none() && place.old_initial.is_none() {
+        let says_something = before.is_some_and(|it| !is_void(it) && !is_zero(it));
+        let is_key = around.was_keyed || (says_something && !is_field && !around.was_indexed);
+        if is_key && after.is_none() && place.old_initial.is_none() {
             self.go(UNKEYED, name, place, around);
         }
         self.path.pop();

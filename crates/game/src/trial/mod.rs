@@ -3,12 +3,14 @@
 //! It runs on a copy, at the owner's peer alone, and is never replayed. So it may change in any release, while
 //! whatever [`Replica::migrate`] refuses is fixed by the ABI.
 
+mod doubts;
 mod harms;
 mod losses;
+mod migrations;
 mod probes;
 
 use bytes::Bytes;
-use murmuration_module::{Field, Manifest, ModuleId, State};
+use murmuration_module::{Field, Language, Manifest, Module, ModuleId, State};
 
 use self::harms::Harms;
 use self::probes::Probes;
@@ -22,7 +24,11 @@ use crate::{Outcome, inherit};
 /// The names of what the owner may accept besides a field.
 const FEWER_STEPS: &str = "fewer-steps";
 const FAILING_TIMERS: &str = "failing-timers";
+const UNTRIED_TIMERS: &str = "untried-timers";
 const SKIPPED_MIGRATION: &str = "skipped-migration";
+
+const LANGUAGE_IN_DOUBT: &str = "the stored game has values such as Python wrote for a set or a tuple, which a player could \
+    also store in Node.js. Say which language stored it, with `static storedBy = \"python\"` or \"node\" in the rules";
 
 /// What a patch is tried on.
 #[derive(Clone, Copy)]
@@ -41,6 +47,9 @@ pub(crate) fn try_out(
 ) -> Result<Result<(), String>, Halt> {
     let manifest = stage.library.get(terms.module())?.module().manifest().clone();
     let (before, after) = match subject {
+        Subject::Origin(native) if is_language_in_doubt(native, terms.module(), &manifest) => {
+            return Ok(Err(LANGUAGE_IN_DOUBT.into()));
+        }
         Subject::Origin(native) => match Game::begin(stage, terms.module(), native, None)? {
             Ok(game) => (inherited(native, terms.module(), &manifest), game),
             Err(why) => return Ok(Err(why)),
@@ -77,6 +86,17 @@ fn inherited(native: Option<&Bytes>, module: ModuleId, manifest: &Manifest) -> V
     heirs.into_iter().flat_map(|it| it.1).map(|it| it.0).collect()
 }
 
+/// Whether a stored game would be read as Python's, and another state would come of reading it as that of Node.js.
+/// Only rules in JavaScript can say which it is.
+fn is_language_in_doubt(native: Option<&Bytes>, module: ModuleId, manifest: &Manifest) -> bool {
+    if native.is_none() || manifest.stored_by.is_some() || manifest.moves.is_none() {
+        return false;
+    }
+    let named = Manifest { stored_by: Some(Language::Node), ..manifest.clone() };
+    let [guessed, plain] = [manifest, &named].map(|it| inherited(native, module, it));
+    guessed.iter().zip(&plain).any(|(guessed, plain)| guessed.hash() != plain.hash())
+}
+
 fn in_topic(replica: &Replica) -> String {
     replica.topic.iter().map(|it| format!(" (in the topic {it})")).collect()
 }
@@ -96,7 +116,7 @@ impl Trial<'_> {
 
     fn compare(&mut self, before: &Replica, after: &Replica) -> Result<(), Halt> {
         let old_module = Some(before.module()).filter(|_| !self.is_first);
-        let old = old_module.and_then(|it| self.probes.manifest(it));
+        let old = old_module.and_then(|it| self.probes.module(it));
         let initial = self.probes.initial(after.module()).unwrap_or_default();
         let old_initial = match old_module.map(|it| self.probes.initial(it)) {
             // With that module lost, only ABI 2 can tell a new field from a deleted one.
@@ -107,9 +127,7 @@ impl Trial<'_> {
         let initials = [&old_initial, &initial];
         let (losses, doubts) = losses::between(&before.state, &after.state, initials, is_rust);
         self.harms.merge(losses, &place);
-        if !self.is_first {
-            self.harms.merge(self.probes.settle(&doubts, before, after)?, &place);
-        }
+        self.harms.merge(self.probes.settle(&doubts, before, after)?, &place);
         for table in self.manifest.tables.iter().filter(|_| is_rust) {
             self.harms.merge(self.probes.rewrite_rows(table, &before.state, after)?, &place);
         }
@@ -127,12 +145,12 @@ impl Trial<'_> {
         Ok(())
     }
 
-    /// Finds what no state shows. The `old` manifest is unknown in a stored game, and if its module is lost.
-    fn compare_rules(&mut self, old: Option<&Manifest>, before: &Replica, after: &Replica) {
+    /// Finds what no state shows. There is no `old` module in a stored game, or if it is lost.
+    fn compare_rules(&mut self, old: Option<&Module>, before: &Replica, after: &Replica) {
         let Manifest { abi, version, tables, declared, .. } = self.manifest;
         let is_new_version = *version > before.head.version;
         let was_hidden = |name: &String| {
-            old.is_some_and(|it| {
+            old.map(Module::manifest).is_some_and(|it| {
                 it.declared.methods.contains(name)
                     || it.moves.iter().any(|it| it.contains_key(name))
             })
@@ -154,11 +172,9 @@ impl Trial<'_> {
             );
             self.note(name, "reshaped", after, words);
         }
-        let is_changed =
-            |old: &Manifest| old.abi >= 2 && old.declared.migration != declared.migration;
-        if !is_new_version && declared.migration.is_some() && old.is_some_and(is_changed) {
-            let words =
-                "`migrate` has changed, and would not run unless `static version` is raised";
+        let new = self.probes.module(after.module()).filter(|_| !is_new_version);
+        if old.zip(new).is_some_and(|(old, new)| migrations::has_changed(old, &new)) {
+            let words = "`migrate` has changed, and would not run unless `static version`, or `VERSION` in Rust, is raised";
             self.harms.note_once(SKIPPED_MIGRATION, words);
         }
     }

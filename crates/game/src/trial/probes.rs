@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use murmuration_module::{
-    Entry, Failure, Field, Limits, Manifest, ModuleId, Ran, Shape, State, Verdict,
+    Entry, Failure, Field, Limits, Manifest, Module, ModuleId, Ran, Shape, State, Verdict,
 };
 
-use super::FAILING_TIMERS;
+use super::doubts::{self, Doubt};
 use super::harms::Harms;
-use super::losses::{self, Doubt};
+use super::losses;
+use super::{FAILING_TIMERS, UNTRIED_TIMERS};
 use crate::allowance::RESULT_BYTE_STEPS;
 use crate::library::{Call, Halt, Library, Rule};
 use crate::record::{Kind, key};
@@ -23,12 +24,12 @@ const MOST_MEASURED: usize = 16;
 const LONG_NUMBER_BYTES: usize = 500;
 /// A state that takes over half of a rule to load may become this much dearer. Rules let it grow until about there.
 const SLACK: f64 = 1.25;
-/// Beyond one of each kind, waiting timers are tried for about a second.
-const TIMER_STEPS: u64 = 3_000_000_000;
+/// Beyond one of each kind, waiting timers are tried for about five seconds under each module.
+const TIMER_STEPS: u64 = 30_000_000_000;
 /// Timers that are bare numbers all look like kinds of their own.
 const MOST_KINDS: usize = 32;
-/// The migration is run again for so many doubts in each topic, and for about a second in all.
-const MOST_DOUBTS: usize = 32;
+/// The migration is run again for so many doubts in each topic, and for about a second on samples and another on whole states.
+const MOST_DOUBTS: usize = 256;
 const DOUBT_STEPS: u64 = 3_000_000_000;
 
 pub(super) struct Probes<'a> {
@@ -37,7 +38,8 @@ pub(super) struct Probes<'a> {
     manifest: &'a Manifest,
     initials: BTreeMap<ModuleId, Option<State>>,
     timer_steps: u64,
-    doubt_steps: u64,
+    /// Those on samples, and those on whole states.
+    doubt_steps: [u64; 2],
 }
 
 fn failure(ran: &Ran) -> Option<&str> {
@@ -70,13 +72,13 @@ impl<'a> Probes<'a> {
             manifest,
             initials: BTreeMap::new(),
             timer_steps: 0,
-            doubt_steps: 0,
+            doubt_steps: [0; 2],
         }
     }
 
     /// There is none if the module is lost.
-    pub fn manifest(&mut self, module: ModuleId) -> Option<Manifest> {
-        Some(self.library.get(module).ok()?.module().manifest().clone())
+    pub fn module(&mut self, id: ModuleId) -> Option<Module> {
+        Some(self.library.get(id).ok()?.module().clone())
     }
 
     /// Runs a rule at a replica's place, but on any module and state.
@@ -96,8 +98,9 @@ impl<'a> Probes<'a> {
     /// none if the module cannot be run.
     pub fn initial(&mut self, module: ModuleId) -> Option<State> {
         if !self.initials.contains_key(&module) {
-            let found = self.manifest(module).and_then(|manifest| {
-                let (mut state, at) = (State::default(), Replica::new(None, module, &manifest));
+            let found = self.module(module).and_then(|it| {
+                let manifest = it.manifest();
+                let (mut state, at) = (State::default(), Replica::new(None, module, manifest));
                 let rule = Rule::Migrate { from: manifest.version, deleted: &[], inherited: None };
                 self.run((module, &mut state), (rule, 0), &at, Limits::LARGE).ok().map(|_| state)
             });
@@ -156,37 +159,69 @@ impl<'a> Probes<'a> {
         Ok(None)
     }
 
-    /// A value has not moved if the migration gives the same state with another value in its place.
+    /// The state that the migration makes of one in the place of `before`'s.
+    fn migrate(
+        &mut self,
+        (mut state, is_whole): (State, bool),
+        [before, after]: [&Replica; 2],
+    ) -> Result<Option<State>, Halt> {
+        let mut deleted = before.record.declared();
+        deleted.retain(|it| before.state.field(it).is_none());
+        if self.manifest.abi == 1 {
+            state.reshape(&self.manifest.tables);
+        }
+        let rule = Rule::Migrate { from: before.head.version, deleted: &deleted, inherited: None };
+        let ran = self.run((self.module, &mut state), (rule, 0), after, Limits::LARGE)?;
+        self.doubt_steps[usize::from(is_whole)] += ran.steps;
+        Ok((ran.verdict == Verdict::Taken).then_some(state))
+    }
+
+    /// For each doubt, whether the migration of a state ignores what that is about. Those for which there are no steps
+    /// left are missing at the end.
+    fn find_ignored(
+        &mut self,
+        doubts: &[&Doubt],
+        (state, is_whole): (&State, bool),
+        replicas: [&Replica; 2],
+    ) -> Result<Vec<bool>, Halt> {
+        let has_steps = |probes: &Self| probes.doubt_steps[usize::from(is_whole)] <= DOUBT_STEPS;
+        let mut answers = Vec::new();
+        if doubts.is_empty() || !has_steps(self) {
+            return Ok(answers);
+        }
+        let Some(usual) = self.migrate((state.clone(), is_whole), replicas)? else {
+            return Ok(answers);
+        };
+        for doubt in doubts {
+            answers.push(doubt.is_ignored(state, |varied| {
+                let result = self.migrate((varied, is_whole), replicas)?;
+                Ok::<_, Halt>(result.map(|it| it.changed(&usual).next().is_none()))
+            })?);
+            if !has_steps(self) {
+                break;
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Finds the doubts that are losses. A sample clears most. It may lack a row that leads the migration to a value, so
+    /// the others are tried on the whole state, and the sample's word stands only if there are no steps for that.
     pub fn settle(
         &mut self,
         doubts: &[Doubt],
         before: &Replica,
         after: &Replica,
     ) -> Result<Harms, Halt> {
+        let (doubts, replicas) = (&doubts[..doubts.len().min(MOST_DOUBTS)], [before, after]);
+        let sample = doubts::sample(&before.state, doubts);
+        let mut left = Vec::from_iter(doubts);
+        let hints = self.find_ignored(&left, (&sample, false), replicas)?;
+        let (suspects, mut hints) = (hints.iter().filter(|it| **it).count(), hints.into_iter());
+        left.retain(|_| hints.next() != Some(false));
+        let mut answers = self.find_ignored(&left, (&before.state, true), replicas)?;
+        answers.resize(answers.len().max(suspects), true);
         let mut harms = Harms::default();
-        // Under ABI 1 the migration had a state of another shape.
-        if doubts.is_empty() || self.manifest.abi == 1 || self.doubt_steps > DOUBT_STEPS {
-            return Ok(harms);
-        }
-        let mut deleted = before.record.declared();
-        deleted.retain(|it| before.state.field(it).is_none());
-        let migrate = |probes: &mut Self, mut state: State| {
-            let rule =
-                Rule::Migrate { from: before.head.version, deleted: &deleted, inherited: None };
-            let ran = probes.run((probes.module, &mut state), (rule, 0), after, Limits::LARGE)?;
-            probes.doubt_steps += ran.steps;
-            Ok::<_, Halt>((ran.verdict == Verdict::Taken).then_some(state))
-        };
-        let Some(usual) = migrate(self, before.state.clone())? else { return Ok(harms) };
-        for doubt in doubts.iter().take(MOST_DOUBTS) {
-            let Some(varied) = doubt.vary(&before.state) else { continue };
-            if migrate(self, varied)?.is_some_and(|it| it.changed(&usual).next().is_none()) {
-                doubt.confirm(&mut harms);
-            }
-            if self.doubt_steps > DOUBT_STEPS {
-                break;
-            }
-        }
+        left.iter().zip(answers).filter(|it| it.1).for_each(|it| it.0.confirm(&mut harms));
         Ok(harms)
     }
 
@@ -231,7 +266,7 @@ impl<'a> Probes<'a> {
         Ok(harms)
     }
 
-    /// Tells of the waiting timers that would fail if they came due now. One may need what only comes later, such as a
+    /// Tells of the waiting timers that would fail if they came due now, one after another. One may need what only comes later, such as a
     /// showdown's values, so it is excused if it fails for the same cause under the `old` module.
     pub fn failing_timers(
         &mut self,
@@ -240,7 +275,8 @@ impl<'a> Probes<'a> {
         after: &Replica,
     ) -> Result<Harms, Halt> {
         let (mut kinds, mut harms, record) = (BTreeSet::new(), Harms::default(), &before.record);
-        for kind in [Kind::Timer, Kind::Backlog, Kind::Wish] {
+        let (mut old_state, mut state) = (before.state.clone(), after.state.clone());
+        for kind in [Kind::Backlog, Kind::Wish, Kind::Timer] {
             // Each key ends with the serial number, and a wish begins with its timer.
             for (id, bytes) in record.under::<16>(&key(kind, &[])) {
                 let Ok(timer) = postcard::from_bytes::<Timer>(bytes) else { continue };
@@ -248,6 +284,9 @@ impl<'a> Probes<'a> {
                 let name = kind_of(&call);
                 let is_new_kind = kinds.len() < MOST_KINDS && kinds.insert(name.to_owned());
                 if self.timer_steps > TIMER_STEPS && !is_new_kind {
+                    harms.note(vec![UNTRIED_TIMERS.into(), name.into()], "untried", || {
+                        format!("there was no time to try the waiting {call:.200}")
+                    });
                     continue;
                 }
                 let id = u128::from_be_bytes(id);
@@ -266,20 +305,23 @@ impl<'a> Probes<'a> {
                     .filter(|_| timer.ends_showdown)
                     .map_or(0, |it| it.get().len());
                 let prepaid = result_bytes as u64 * RESULT_BYTE_STEPS;
-                let mut fails = |module, replica: &Replica| {
+                let mut fails = |module, replica: &Replica, state: &mut State| {
                     let limits = replica.head.pools.share.limits();
                     let limits =
                         Limits { steps: limits.steps + prepaid, prepaid_steps: prepaid, ..limits };
-                    let ran =
-                        self.run((module, &mut replica.state.clone()), rule, replica, limits)?;
+                    let ran = self.run((module, state), rule, replica, limits)?;
                     self.timer_steps += ran.steps;
-                    let is_unknown = ran.verdict == Verdict::Malformed;
-                    let words =
-                        failure(&ran).or(is_unknown.then_some("these rules do not know it"));
-                    Ok::<_, Halt>(words.map(String::from))
+                    Ok::<_, Halt>(match ran.verdict {
+                        Verdict::Taken => None,
+                        // Its words are the game's, and a patch may reword them.
+                        Verdict::Refused(_) => Some("these rules refuse it".into()),
+                        Verdict::Malformed => Some("these rules do not know it".into()),
+                        Verdict::Failed(_, words) => Some(words),
+                    })
                 };
-                if let Some(words) = fails(after.module(), after)?
-                    && !old.is_some_and(|it| matches!(fails(it, before), Ok(Some(it)) if cause(&it) == cause(&words)))
+                let earlier = old.and_then(|it| fails(it, before, &mut old_state).ok()?);
+                if let Some(words) = fails(after.module(), after, &mut state)?
+                    && earlier.is_none_or(|it| cause(&it) != cause(&words))
                 {
                     harms.note(vec![FAILING_TIMERS.into(), name.into()], "failing", || {
                         format!("the waiting {call:.200} would fail and be lost: {words:.300}")

@@ -158,8 +158,11 @@ fn a_game_in_node_goes_on() {
 }
 
 #[test]
-fn a_game_in_python_goes_on() {
-    let odd: Value = Host::of("python").goes_on_as_ann(market(&[])).parse().unwrap();
+fn a_game_in_python_goes_on_once_the_rules_say_that_its_tags_are_no_players_values() {
+    let mut host = Host::of("python");
+    assert!(host.refusal(market(&[])).contains("storedBy"));
+    let module = market(&[("/* more */", "static storedBy = 'python';")]);
+    let odd: Value = host.goes_on_as_ann(module).parse().unwrap();
     let wanted = json!({
         "bytes": "01ff",
         "set": [1, 3],

@@ -3,6 +3,8 @@
 //! Rust's WebAssembly target usually comes from rustup. Debian has none for its `rustc-web`, so with that one the
 //! standard library is built from its source.
 
+mod migrations;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -153,7 +155,9 @@ pub fn build(folder: &Path, example: Option<&str>) -> Result<Vec<u8>, BuildError
     let artifacts = messages.lines().filter_map(|it| serde_json::from_str::<Artifact>(it).ok());
     let mut files = artifacts.flat_map(|it| it.filenames);
     let module = files.rfind(|it| it.extension().is_some_and(|it| it == "wasm"));
-    std::fs::read(module.ok_or(BuildError::Cargo)?)
+    let module = module.ok_or(BuildError::Cargo)?;
+    std::fs::read(&module)
+        .and_then(|code| Ok([code, migrations::section(&module)?].concat()))
         .map_err(|why| BuildError::Unfit(format!("cannot read what Cargo built: {why}")))
 }
 
