@@ -172,6 +172,14 @@ static class Sessions
         for (int session = 0; session < 2; session++)
             using (var game = new Session(peer)) Until(() => hears(game));
         Check(heard.SequenceEqual(Enumerable.Range(0, 10).Select(it => (object)(long)it)), "each outcome is heard once");
+        using (var game = new Session(peer))
+        {
+            game.Play("pay", 10);
+            Until(() => game.Update().Any(it => it.Type == "settled"));
+            game.KeepOutcomes();
+        }
+        using (var game = new Session(peer)) Until(() => hears(game));
+        Check(heard.Count == 11 && heard[10].Equals(10L), "a kept outcome comes again");
     }
 
     static int[] Paid(View state, string account) => state["purses"][account]["paid"].As<int[]>() ?? new int[0];

@@ -163,6 +163,13 @@ namespace Murmuration.Games
             foreach (var move in open.Values) move.TrySetCanceled();
         }
 
+        /// <summary>Has the next session report all outcomes of the last <see cref="Update"/> again, even the one that the game has thrown at. Call it in a <c>catch</c>, before <see cref="Dispose"/>.</summary>
+        public void KeepOutcomes()
+        {
+            foreach (News news in latest) news.IsRead = false;
+            readsNews = true;
+        }
+
         /// <summary>C# passes a lone null, or a lone array of strings or other references, in place of the array of arguments.</summary>
         internal static object[] Move(string name, object[] arguments) =>
             new object[] { name }.Concat(arguments?.GetType() == typeof(object[]) ? arguments : new object[] { arguments }).ToArray();

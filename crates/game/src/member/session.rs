@@ -278,6 +278,12 @@ impl JsonSession {
         lock(&self.shared.desk.tray).held = cursor;
     }
 
+    /// Has the next session report again the outcomes that the last call for news gave. Dropping a session counts
+    /// those as handled, unless the thread panics, so call this first if the program has failed to handle them.
+    pub fn keep_outcomes(&mut self) {
+        self.screen.handed_out.iter_mut().for_each(Vec::clear);
+    }
+
     /// The peer. After the owner's recovery, the session may have repaired it and started it again, so ask
     /// each time, and keep no older handle.
     pub fn node(&self) -> Node {
@@ -315,10 +321,9 @@ impl JsonSession {
         if !std::thread::panicking() {
             self.screen.acknowledge_outcomes();
         }
-        let mut outbox = std::mem::take(&mut *lock(&self.shared.desk.player.outbox));
-        outbox.write_notes();
+        let outbox = std::mem::take(&mut *lock(&self.shared.desk.player.outbox));
         outbox
-            .flush()
+            .close()
             .unwrap_or_else(|error| tracing::warn!(%error, "a power cut may lose the last moves"));
     }
 }

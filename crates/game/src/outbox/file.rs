@@ -46,15 +46,15 @@ fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
     folder.join(format!("outbox-{}{}", &player.to_string()[..16], topic.unwrap_or_default()))
 }
 
-/// The files that may be of the same topic, since the first has two names.
-fn namesakes(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Vec<fs::Metadata> {
+/// The outboxes that may be of the same topic, since the first has two names.
+fn namesakes(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Vec<Outbox> {
     let unnamed = path_of(folder, player, None);
     let start = format!("{}-", unnamed.file_name().unwrap_or_default().display());
     let files = fs::read_dir(folder).into_iter().flatten().flatten().filter(|it| match topic {
         Some(_) => it.path() == unnamed,
         None => it.file_name().to_str().is_some_and(|it| it.starts_with(&start)),
     });
-    files.filter_map(|it| it.metadata().ok()).collect()
+    files.filter_map(|it| Some(Outbox::read(Some(&fs::read(it.path()).ok()?), 0).ok()?.0)).collect()
 }
 
 /// A hash of when the folder's lock was made. Nothing ever writes to that, so it differs only in a copy.
@@ -112,25 +112,24 @@ impl Outbox {
             // The original may have sent them since this copy was made.
             outbox.release_early();
         }
-        outbox.leave_room(&path, namesakes(folder, player, topic));
+        outbox.leave_room(&namesakes(folder, player, topic));
         let syncer = Syncer::start(waker).map_err(failed(&path))?;
         outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, syncer, _lock: lock }));
         outbox.rewrite()?;
         Ok(outbox)
     }
 
-    /// Moves are in the order of their IDs, and only the game can tell which of those files to absorb. So it keeps IDs
-    /// free for that: before this session's moves, and before its early ones too if those are the later.
-    fn leave_room(&mut self, path: &Path, others: Vec<fs::Metadata>) {
-        let changed = fs::metadata(path).and_then(|it| it.modified()).ok();
-        let is_later = others.iter().all(|it| it.modified().ok() < changed);
-        let early = self.moves.iter().rev().take_while(|it| is_later && it.past == Past::Early);
-        let after = early.last().map_or(self.next_id, |it| it.id.0 - 1);
-        // A move takes at least a byte.
-        let room = others.iter().map(fs::Metadata::len).max().unwrap_or_default();
-        self.moves.iter_mut().filter(|it| it.id.0 > after).for_each(|it| it.id.0 += room);
-        self.next_id += room;
-        self.inherited = (self.next_id, after);
+    /// Only the game can tell which of those files to absorb. New moves get higher numbers than any of them has, so
+    /// that numbers give the order across files. Moves are also in the order of their IDs, so it keeps IDs free.
+    fn leave_room(&mut self, others: &[Self]) {
+        let others =
+            others.iter().map(|it| ((it.moves.len() + it.unheard.len()) as u64, it.highest));
+        let (room, highest) = others
+            .filter(|it| it.0 > 0)
+            .fold((0, self.highest), |all, it| (all.0.max(it.0), all.1.max(it.1)));
+        self.moves.iter_mut().zip(1..).for_each(|(it, count)| it.id.0 += room * count);
+        self.next_id += room * (self.moves.len() as u64 + 1);
+        (self.inherited, self.highest) = (self.next_id, highest);
     }
 
     /// Takes over the outbox of `topic`, which is another name of its own.
@@ -158,14 +157,33 @@ impl Outbox {
         if other.home != self.home {
             other.release_early();
         }
-        let (after, last, count) = (self.inherited.1, self.next_id, self.moves.len());
-        let index = self.moves.partition_point(|it| it.id.0 <= after);
-        self.next_id = after;
+        let (count, next_id) = (self.moves.len(), self.next_id);
+        let (mut index, mut id) =
+            (self.moves.partition_point(|it| it.id.0 <= self.inherited), self.inherited + 1);
         self.take_in(other);
-        self.next_id = self.next_id.max(last);
-        self.moves.make_contiguous()[index..].rotate_left(count - index);
+        self.next_id = next_id;
+        for mut taken in self.moves.split_off(count).into_iter().rev() {
+            while index > 0 && self.moves[index - 1].number > taken.number {
+                index -= 1;
+                id = self.moves[index].id.0;
+            }
+            id -= 1;
+            taken.id = MoveId(id);
+            self.moves.insert(index, taken);
+        }
         self.rewrite()?;
         fs::remove_file(&path).map_err(failed(&path))
+    }
+
+    /// Waits until all is on the disk. The moves that have not been sent are stored as early, so that they have their
+    /// turns however much the world has forgotten by the next session.
+    pub fn close(mut self) -> Result<(), GameError> {
+        let unsent = self.moves.iter_mut().filter(|it| it.past == Past::Unsent);
+        if unsent.map(|it| it.past = Past::Early).count() > 0 && self.rewrite().is_ok() {
+            return Ok(());
+        }
+        self.write_notes();
+        self.flush()
     }
 
     /// Ties it to the world with this name, of which a peer may know only the start. What it has of another
@@ -174,7 +192,7 @@ impl Outbox {
         if self.world.starts_with(world) {
             return Ok(());
         } else if !world.starts_with(&self.world) {
-            let own = self.moves.partition_point(|it| it.id.0 <= self.inherited.0);
+            let own = self.moves.partition_point(|it| it.id.0 <= self.inherited);
             let own = self.moves.split_off(own);
             let bytes = self.encode();
             let copy = folder.join(format!("outbox-{:.16}.aside", blake3::hash(&bytes).to_hex()));

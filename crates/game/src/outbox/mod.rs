@@ -115,9 +115,9 @@ pub(crate) struct Outbox {
     has_other_writer: bool,
     /// What tells its folder from a copy of that, or zero.
     home: u64,
-    /// The moves up to this ID are of earlier sessions. Those of another file of this topic go just after the second.
+    /// The moves up to this ID are of earlier sessions.
     #[cfg(feature = "member")]
-    inherited: (u64, u64),
+    inherited: u64,
     /// In a page, the first number that was settled in the fold which is being stored, and the first since. The world
     /// must keep the outcomes from there on, since a reload would still ask for them.
     unfolded: [Option<u64>; 2],
@@ -282,6 +282,12 @@ impl Outbox {
         self.unheard.range(MoveId(self.reported + 1)..).map(|it| it.1)
     }
 
+    /// Whether [`settle`](Self::settle) may have an outcome to report.
+    pub fn has_outcome(&self, turns: &Turns) -> bool {
+        self.unreported().next().is_some_and(|it| it.0.number <= turns.last())
+            || self.moves.front().is_some_and(|it| it.outcome(turns).is_some())
+    }
+
     /// Reports the moves that have had their turn, and gives a later lap to those that were overtaken.
     pub fn settle(&mut self, turns: &Turns, position: Position, news: &mut Vec<News>) {
         let (last, before) = (turns.last(), self.judged_at.replace(turns.last()));
@@ -304,7 +310,12 @@ impl Outbox {
         for (it, outcome) in
             self.unreported().take_while(|it| it.0.number <= last || self.is_sending)
         {
-            let (id, json, outcome) = (it.id, it.body.json(), outcome.clone());
+            // A rescue may have replaced it since an earlier session stored it.
+            let outcome = match turns.fate(it.number) {
+                Fate::Settled(_, now) if now.has_replaced(outcome) => now,
+                _ => outcome.clone(),
+            };
+            let (id, json) = (it.id, it.body.json());
             news.push(News::Settled { id, json, outcome, position });
             reported = id.0;
         }
@@ -376,6 +387,13 @@ impl Outbox {
 
 fn warn_of_stale_file(error: GameError) {
     tracing::warn!(%error, "some moves may be reported again, or as forgotten, after a restart");
+}
+
+impl Outcome {
+    /// Whether it says the opposite of a `stored` one. The world forgets outcomes and reasons, which replaces nothing.
+    fn has_replaced(&self, stored: &Self) -> bool {
+        matches!((self, stored), (Self::Taken, Self::Illegal(_)) | (Self::Illegal(_), Self::Taken))
+    }
 }
 
 impl Waiting {

@@ -187,6 +187,16 @@ mod tests {
         }
     }
 
+    /// A call that waited for the disk would allow one thread under 500 moves a second (journal 4303).
+    #[test]
+    #[should_panic(expected = "the move is lost")]
+    fn known_issue_a_power_cut_loses_a_move_whose_sync_is_under_way() {
+        let (mut outbox, handle) = open();
+        let _gate = lock(&handle.gate);
+        outbox.push(Body::Move("1".into())).unwrap();
+        assert_eq!(survivors(&handle).len(), 1, "the move is lost");
+    }
+
     #[test]
     fn no_power_cut_loses_a_move_that_was_sent_or_flushed_even_if_syncs_fail() {
         for seed in 0..100 {

@@ -560,31 +560,35 @@ fn the_world_keeps_a_pages_outcomes_until_the_page_has_stored_them() {
 
 #[test]
 fn the_moves_under_the_first_topics_other_name_keep_their_order() {
-    for [first, second] in [[None, Some("north")], [Some("north"), None]] {
-        for moves_before_the_last_session in [0, 1] {
-            let (folder, mut made) = (tempfile::tempdir().unwrap(), 0);
-            let mut play = |topic, count| {
-                let mut outbox = open_file(folder.path(), topic);
-                for _ in 0..count {
-                    made += 1;
-                    outbox.push(Body::Move(format!(r#"["p",{made}]"#).into())).unwrap();
-                }
-                outbox
-            };
-            play(first, 3);
-            for file in folder.path().read_dir().unwrap().flatten() {
-                let is_outbox = file.path().extension().is_none();
-                let file = std::fs::File::options().write(true).open(file.path()).unwrap();
-                is_outbox.then(|| file.set_modified(std::time::UNIX_EPOCH).unwrap());
+    for seed in 0..60 {
+        let (mut rng, folder, mut made) = (Rng::with_seed(seed), tempfile::tempdir().unwrap(), 0);
+        let mut play = |topic, count| {
+            let mut outbox = open_file(folder.path(), topic);
+            for _ in 0..count {
+                made += 1;
+                outbox.push(Body::Move(format!(r#"["p",{made}]"#).into())).unwrap();
             }
-            (moves_before_the_last_session > 0).then(|| play(second, 1));
-            let mut outbox = play(second, 2);
-            let other = first.map(|it| it.parse().unwrap());
-            outbox.absorb(folder.path(), PeerId([1; 32]), other.as_ref()).unwrap();
-            assert!(outbox.moves.iter().map(|it| value(&it.body.json())).eq(1..=made));
-            assert!(outbox.moves.iter().is_sorted_by(|a, b| a.id < b.id));
-        }
+            outbox
+        };
+        let names = Vec::from_iter((0..rng.usize(2..6)).map(|_| rng.bool().then_some("north")));
+        names[1..].iter().for_each(|it| drop(play(*it, rng.usize(..4))));
+        let mut outbox = play(names[0], 2);
+        let other = names[0].is_none().then(|| "north".parse().unwrap());
+        outbox.absorb(folder.path(), PeerId([1; 32]), other.as_ref()).unwrap();
+        assert!(outbox.moves.iter().map(|it| value(&it.body.json())).eq(1..=made), "seed {seed}");
+        assert!(outbox.moves.iter().is_sorted_by(|a, b| a.id < b.id), "seed {seed}");
     }
+}
+
+#[test]
+fn a_move_that_is_unsent_when_its_file_is_closed_outlasts_any_number_of_sessions() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut outbox = open_file(folder.path(), None);
+    outbox.is_sending = true;
+    outbox.push(Body::Move(r#"["p",1]"#.into())).unwrap();
+    outbox.close().unwrap();
+    let stored = open_file(folder.path(), None).encode();
+    reopen(&Tab::open(Some(&stored), 1, None), RUNS_KEPT + 2);
 }
 
 #[test]

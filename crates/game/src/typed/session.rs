@@ -189,6 +189,12 @@ impl<G: Versions> Session<G> {
         self.json.cursor()
     }
 
+    /// Has the next session report again the outcomes that the last call for news gave. Dropping a session counts
+    /// those as handled, unless the thread panics, so call this first if the program has failed to handle them.
+    pub fn keep_outcomes(&mut self) {
+        self.json.keep_outcomes();
+    }
+
     /// The peer. After the owner's recovery, the session may have repaired it and started it again, so ask
     /// each time, and keep no older handle.
     pub fn node(&self) -> &Node {
