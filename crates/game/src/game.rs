@@ -190,7 +190,7 @@ impl Game {
     }
 
     /// A game with no topics takes every event.
-    fn place_of(&self, topic: Option<&Topic>) -> Option<usize> {
+    pub fn place_of(&self, topic: Option<&Topic>) -> Option<usize> {
         let found = self.replicas.binary_search_by_key(&topic, |it| it.topic.as_ref()).ok();
         found.or(self.replicas.first()?.topic.is_none().then_some(0))
     }

@@ -120,10 +120,8 @@ fn its_state_does_not_go_back_when_the_program_opens_another_session() {
     assert_eq!(api.state("path=turns").ok()["value"], 400);
 }
 
-/// The engine waits for room for its news, and the API cannot tell (journal 8701).
 #[test]
-#[should_panic(expected = "it calls a game ready that stands still")]
-fn known_issue_the_status_is_ready_while_the_game_waits_for_its_program_to_take_news() {
+fn the_status_is_not_ready_while_the_game_waits_for_its_program_to_take_news() {
     let world = World::with_market("--friends");
     let node = start(&world, "server", None);
     let serving = serve(&node, Access::default()).unwrap();
@@ -138,9 +136,16 @@ fn known_issue_the_status_is_ready_while_the_game_waits_for_its_program_to_take_
             scope.spawn(|| api.publish_all(&vec![br#"["count"]"#.to_vec(); 1000]));
         }
     });
+    eventually("it says why the game stands still", || {
+        api.status()["game"]["reason"].to_string().contains("has yet to take").then_some(())
+    });
     assert!(!api.sees_within(60, || api.status()["game"]["position"] == 12_000), "it has room");
-    let is_ready = api.sees_within(100, || api.status()["game"]["state"] == "ready");
-    assert!(!is_ready, "it calls a game ready that stands still");
+    assert_eq!(api.status()["game"]["state"], "joining");
+    eventually("it is ready again", || {
+        game.update().unwrap();
+        let status = api.status();
+        (status["game"]["state"] == "ready" && status["game"]["position"] == 12_000).then_some(())
+    });
 }
 
 /// The API comes and goes, and so do the program's session and its peer. The daemon beside it is the witness.
@@ -231,6 +236,24 @@ fn it_moves_in_the_topic_that_it_shows() {
     let api = client(&node, &serving).playing();
     assert_eq!(api.play(json!(["count"]))["ok"], true);
     assert_eq!(api.state("path=turns").ok()["value"], 1);
+}
+
+#[test]
+fn a_program_that_has_failed_at_an_outcome_can_keep_it_for_its_next_session() {
+    let world = World::with_market("--friends");
+    let node = start(&world, "game", None);
+    let open = || JsonSession::open(node.clone(), Opening::default()).unwrap();
+    let hears_one_before = |game: &mut JsonSession, end: Option<News>| {
+        let news = std::iter::from_fn(|| game.next_timeout(Duration::from_secs(120)).unwrap());
+        news.take_while(|it| Some(it) != end.as_ref()).any(|it| matches!(it, News::Settled { .. }))
+    };
+    let mut game = open();
+    game.play(r#"["count"]"#.into()).unwrap();
+    assert!(hears_one_before(&mut game, None));
+    game.keep_outcomes();
+    drop(game);
+    assert!(hears_one_before(&mut open(), Some(News::Ready)));
+    assert!(!hears_one_before(&mut open(), Some(News::Ready)));
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! It reads from its newest snapshot to the present. If it must then go back to an earlier one, it reads ahead only as
 //! far as that snapshot's last rescue, and so not at all in a world that has had none.
+//!
+//! Any other session does so only before it first reports an outcome from before it was ready.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +13,9 @@ use murmuration_client::{Bookmark, Delivery, Item};
 
 use super::stuck::Rescue;
 use super::{Engine, Held, Link, Mode, Reached, Start};
-use crate::GameError;
 use crate::terms::Terms;
+use crate::turns::Turns;
+use crate::{GameError, lock};
 
 /// It keeps so much of what it reads ahead. More than that is read twice.
 const KEPT_BYTES: usize = 16 << 20;
@@ -28,6 +31,8 @@ pub(super) struct Foresight {
     rescued_at: Position,
     /// Where it stopped short of the present.
     stopped_at: Option<Position>,
+    /// An outcome waits until it has read ahead.
+    is_wanted: bool,
     /// What it has read ahead, and the game has yet to take.
     pub items: VecDeque<Item>,
 }
@@ -46,9 +51,27 @@ pub(super) struct Scan {
 }
 
 impl Engine {
+    /// Whether the outcomes that these turns give must wait, since a rescue that it has yet to read may replace them.
+    pub(super) fn withholds_outcomes(&mut self, turns: &Turns) -> bool {
+        let mut outbox = lock(&self.desk.player.outbox);
+        let it = &mut self.foresight;
+        it.is_wanted |= !self.was_ready && outbox.has_outcome(turns);
+        let is_early = it.is_wanted && it.from.is_none();
+        if is_early {
+            outbox.judged_at = None;
+        }
+        is_early
+    }
+
+    /// The game is ready, so its player hears outcomes as they come.
+    pub(super) fn note_ready(&mut self) {
+        (self.was_ready, self.foresight.is_wanted) = (true, false);
+    }
+
     /// Begins to read ahead, if it must before it tells any more. Returns whether it has.
     pub(super) fn begin_foresight(&mut self, link: &dyn Link) -> bool {
-        let (Held::Game(game), Some(_)) = (&self.held, self.feed.last) else { return false };
+        let is_needed = self.feed.last.is_some() || self.foresight.is_wanted;
+        let (Held::Game(game), true) = (&self.held, is_needed) else { return false };
         let (it, position) = (&mut self.foresight, self.place.position);
         it.rescued_at = it.rescued_at.max(game.clock.rescued_at);
         let next = self.item.as_ref().map(|it| it.place.position);
@@ -87,7 +110,8 @@ impl Engine {
             }
             if let Delivery::Event(event) = &item.delivery {
                 let said = (&event.payload, item.place.history);
-                let terms = Terms::in_event(&self.desk.player.world, said, scan.serial);
+                let terms = Terms::in_event(&self.desk.player.world, said, scan.serial)
+                    .filter(|_| self.held.heeds(event));
                 scan.serial = terms.map_or(scan.serial, |it| it.serial);
                 scan.found.extend(terms.and_then(|it| Rescue::of(it, event.position)));
                 scan.bytes += event.payload.len();
@@ -114,6 +138,10 @@ impl Engine {
             self.foresight.stopped_at = (!is_whole).then_some(scan.seen);
         }
         self.end_foresight(link, scan);
+        if self.foresight.is_wanted {
+            self.settle(link)?;
+            self.end_step();
+        }
         Ok(true)
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::histories::Recovered;
-use murmuration_chain::types::{Position, Post, Topic};
+use murmuration_chain::types::{Event, Position, Post, Topic};
 use murmuration_client::{Bookmark, Item};
 use murmuration_module::ModuleId;
 
@@ -94,6 +94,9 @@ pub(crate) struct Engine {
     /// A member's. It works only while there is a sender.
     dealer: Option<Dealer>,
     has_entered: bool,
+    was_ready: bool,
+    /// It has had no room on the desk since it last ran out of work.
+    is_held_up: bool,
     /// The words of the last failure of one of the player's moves.
     failure: Option<(Position, Outcome)>,
     notes: Vec<Note>,
@@ -112,6 +115,13 @@ enum Held {
     /// No game yet: the world's beginning, or a snapshot that no module made.
     Origin(Option<Bytes>),
     Game(Game),
+}
+
+impl Held {
+    /// A game passes over any event outside its topics, so nothing that reads ahead may take one for an activation.
+    fn heeds(&self, event: &Event) -> bool {
+        !matches!(self, Self::Game(game) if game.place_of(event.topic.as_ref()).is_none())
+    }
 }
 
 enum Mode {
@@ -152,6 +162,8 @@ impl Engine {
             sender: None,
             dealer: None,
             has_entered: false,
+            was_ready: false,
+            is_held_up: false,
             failure: None,
             notes: Vec::new(),
             feed: Feed::new(opening.after),
@@ -174,6 +186,7 @@ impl Engine {
             return false;
         }
         let worked = self.try_to_work(link, has_room, may_go_on);
+        self.is_held_up = !has_room || (self.is_held_up && matches!(worked, Ok(true)));
         // Each batch is predicted anew, so an engine that is behind would otherwise fall further behind.
         self.publish_batch(link, if matches!(worked, Ok(true)) { FRAME_STEPS } else { OWN_STEPS });
         lock(&self.desk.player.outbox).write_notes();
@@ -286,6 +299,9 @@ impl Engine {
             (self.has_entered, self.guess) = (true, None);
         }
         let turns = replica.record.player(self.desk.player.id).unwrap_or_default().turns;
+        if self.withholds_outcomes(&turns) {
+            return Ok(());
+        }
         let mut settled = Vec::new();
         lock(&self.desk.player.outbox).settle(&turns, position, &mut settled);
         let mut failure = self.failure.take().filter(|it| it.0 == position);
@@ -354,6 +370,7 @@ impl Engine {
         }
         if is_current && self.sender.is_none() {
             self.shown = Some(reached);
+            self.note_ready();
             self.settle(link)?;
             (self.sender, self.own_wait, self.told_wait) = (Some(Sender::default()), None, None);
             self.dealer = link.dealers_seed().map(|it| Dealer::new(self.desk.player.id, it));

@@ -199,6 +199,16 @@ impl Engine {
     /// Tells the screen of the game that has been loaded, once its module is here.
     pub(super) fn open(&mut self, link: &mut dyn Link) -> Result<bool, Trouble> {
         let rescue = self.pending_rescue().filter(|it| it.base.position == self.place.position);
+        // Only the player's topic has its news told, and only a module says which is the first.
+        if let (None, Some(rescue), Held::Game(game)) = (&self.topic, rescue, &self.held)
+            && game.replicas.len() > 1
+        {
+            let (mut copy, told) = (game.clone(), self.notes.len());
+            let applied = rescue.apply(&mut copy, stage!(self));
+            self.notes.truncate(told);
+            applied?;
+            self.choose_topic(copy.replicas[0].module())?;
+        }
         let Held::Game(game) = &mut self.held else { unreachable!("the caller has looked") };
         // A game that was just begun has all its news in the notes.
         let loaded = self.notes.is_empty().then(|| game.clone());

@@ -145,8 +145,12 @@ impl Engine {
         let rescue = self.rescues.last().filter(is_ahead)?;
         let is_taken =
             matches!(&self.held, Held::Game(game) if game.activation() >= rescue.terms.serial);
-        let is_hopeless =
-            !matches!(cause, Cause::Differs(_)) && cause != Cause::Lacks(rescue.terms.module());
+        let is_hopeless = match cause {
+            // A session that was opened after a cursor must give all news, and the module may only be slow.
+            Cause::Lacks(id) => id != rescue.terms.module() && self.feed.last.is_none(),
+            Cause::Differs(_) => false,
+            Cause::NoRules | Cause::Machine => true,
+        };
         (is_hopeless && !is_taken).then_some(rescue.base.position + 1)
     }
 
@@ -172,7 +176,9 @@ impl Engine {
         let Delivery::Event(event) = item.delivery else { return Ok(true) };
         stuck.has_moves |= is_move(&event.payload);
         let said = (&event.payload, item.place.history);
-        if let Some(terms) = Terms::in_event(&self.desk.player.world, said, stuck.serial) {
+        if let Some(terms) = Terms::in_event(&self.desk.player.world, said, stuck.serial)
+            .filter(|_| self.held.heeds(&event))
+        {
             stuck.serial = terms.serial;
             if matches!(stuck.cause, Cause::Lacks(id) if id != terms.module()) {
                 stuck.replaced_at.get_or_insert(event.position);

@@ -34,7 +34,12 @@ fn rescue(town: &mut Town, position: u64, module: &Bytes) {
     let base = Some(Base { position: Position(position), time_ms, native: None, replays: true });
     let terms = Terms { serial: town.log.len() as u64, module: ModuleId::of(module).0, base };
     town.modules.insert(terms.module(), module.clone());
-    town.push(PeerId([9; 32]), terms.sign_in(Some(town.history), &town.world, &OWNER).into());
+    let payload = terms.sign_in(Some(town.history), &town.world, &OWNER);
+    // In a game with topics, the first is any player's copy, and counts for nothing.
+    town.push(PeerId([9; 32]), payload.clone().into());
+    for topic in &load(module).unwrap().manifest().topics {
+        town.push(PeerId([9; 32]), Post { topic: topic.parse().ok(), payload: payload.clone() });
+    }
     town.converge();
     town.round();
 }
@@ -121,4 +126,68 @@ fn with_no_rescue_an_exporter_reads_each_event_once_unless_it_has_missed_very_ma
     town.join_with(4, &after(Cursor::default()));
     town.converge();
     assert_eq!((town.peers[0].own.events_read, told(&town, 0).len()), (46, 23));
+}
+
+#[test]
+fn a_returning_player_hears_only_the_outcome_that_a_rescue_has_left() {
+    // It left before its move's turn, or with the outcome in its outbox and perhaps in its snapshot.
+    for rounds in [0, 1, 2] {
+        let mut town = Town::new(&RULES[0]);
+        (1..=2).for_each(|it| _ = town.join(it));
+        pay(&mut town, [0]);
+        town.time += Duration::from_secs(60);
+        town.play(1, r#"["pay",5]"#);
+        town.work(1, usize::MAX);
+        town.peers[1].is_busy = true;
+        (0..rounds).for_each(|_| town.round());
+        let player = town.peers.pop().unwrap();
+        town.converge();
+        pay(&mut town, [1]);
+        rescue(&mut town, 1, &RULES[1]);
+        town.peers.push(player);
+        town.restart(1, &Opening::default(), 0);
+        town.converge();
+        let outcomes = Vec::from_iter(town.peers[1].outcomes.iter().map(|it| &it.1));
+        assert_eq!(outcomes, [&Outcome::Illegal("too much".into())], "{rounds}");
+    }
+}
+
+#[test]
+fn an_exporter_waits_for_a_slow_module_that_a_later_rescue_has_replaced() {
+    let (mut town, exporter, cursor) = with_an_exporter_away();
+    assert_eq!(town.activate(0, &RULES[2], false), Outcome::Taken);
+    pay(&mut town, [5]);
+    rescue(&mut town, 8, &RULES[1]);
+    town.seal(0);
+    town.peers.push(exporter);
+    town.restart(1, &after(cursor), 0);
+    town.peers[1].own.modules.insert(ModuleId::of(&RULES[2]), None);
+    (0..300).for_each(|_| town.round());
+    town.peers[1].own.modules.clear();
+    town.converge();
+    assert_eq!(told(&town, 1), [true, true, true, true, true, false]);
+}
+
+#[test]
+fn a_session_that_names_no_topic_is_told_only_the_first_topics_news_of_a_rescue() {
+    let [first, second] = [1, 2].map(|version| {
+        class(&format!(
+            r#"static version = {version}; static topics = ["north", "east"]; static moves = {{ pay: [] }};
+            pay() {{}} migrate(ctx) {{ ctx.tell(ctx.topic); }}"#
+        ))
+    });
+    let mut town = Town::new(&first);
+    (1..=2).for_each(|it| _ = town.join(it));
+    town.time += Duration::from_secs(60);
+    town.play(0, r#"["pay"]"#);
+    town.converge();
+    town.round();
+    let exporter = town.peers.pop().unwrap();
+    let cursor = exporter.screen.view.cursor();
+    rescue(&mut town, 1, &second);
+    town.peers.push(exporter);
+    town.restart(1, &after(cursor), 0);
+    town.converge();
+    let told = town.peers[1].news.iter().filter(|it| matches!(it.news, News::Told(_)));
+    assert_eq!(Vec::from_iter(told.map(|it| &it.news)), [&News::Told(r#""north""#.into())]);
 }
