@@ -222,10 +222,9 @@ fn a_page_that_is_far_behind_jumps_to_the_newest_snapshot_and_then_agrees_with_t
     assert!(!page.seal(57_500, page.snapshot(57_500)));
 }
 
-/// After a slow module the game reads again from its snapshot's place, which has no checksum (journal 8701).
+/// After a slow module the game reads again from its snapshot's place, which has no checksum.
 #[test]
-#[should_panic(expected = "the page cannot enter")]
-fn known_issue_a_page_of_a_topic_on_a_slow_line_cannot_enter_once_the_host_was_moved() {
+fn a_page_of_a_topic_on_a_slow_line_enters_although_the_host_was_moved() {
     let visit = |is_moved: bool| {
         let mut page = Page::open(true);
         if is_moved {
@@ -245,6 +244,13 @@ fn known_issue_a_page_of_a_topic_on_a_slow_line_cannot_enter_once_the_host_was_m
                 .unwrap();
         (0..600).any(|_| {
             town.run(0.1);
+            if let Some(ended) = town.players[it].ended.take() {
+                game.on_output(
+                    &mut town.players[it].client,
+                    town.now,
+                    &murmuration_client::Output::Ended(ended),
+                );
+            }
             let news = game.call(&mut town.players[it].client, town.now, r#""update""#);
             news.is_ok_and(|it| it.contains(r#""is_ready":true"#))
         })

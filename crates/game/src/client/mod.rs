@@ -146,6 +146,13 @@ impl Link for Visitor<'_> {
         let memory = &mut *self.memory;
         match memory.ended.take() {
             Some(Ended::GivenUp(_)) => return Ok(Some(Input::GivenUp)),
+            // A topic's snapshot has no checksum, so only a gateway's fresh word shows that its run still stands.
+            Some(Ended::ChecksumNeeded(position)) => {
+                let client::Status { place, time, .. } = self.client.status();
+                let delivery =
+                    client::Delivery::Gap(Gap::Lost { after: position, through: position });
+                return Ok(Some(Input::Item(Item { delivery, place, time })));
+            }
             Some(ended) => return Err(GameError::Client(ended)),
             None if !memory.queue.is_empty() => return Ok(memory.queue.pop_front()),
             None => {}
@@ -178,7 +185,7 @@ impl Link for Visitor<'_> {
         let why = if status.phase == Phase::Holding { Wait::Holding } else { Wait::Joining };
         match self.memory.ended {
             None => Ok((status.phase != Phase::Live).then_some((why, status.reason))),
-            Some(Ended::GivenUp(_)) => Ok(None),
+            Some(Ended::GivenUp(_) | Ended::ChecksumNeeded(_)) => Ok(None),
             Some(ended) => Err(GameError::Client(ended)),
         }
     }
