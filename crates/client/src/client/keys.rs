@@ -34,6 +34,8 @@ pub(super) enum Verdict {
 struct Use {
     /// No event of this client's calls is earlier. A key of another run's calls has none.
     since: Option<Round>,
+    /// The least round that the program has recalled it with, and will again in its next run.
+    recalled: Option<Round>,
     event: Option<(Receipt, [u8; 4])>,
     /// That event's world time, in periods.
     time: u64,
@@ -75,6 +77,19 @@ impl Keys {
         since.replace(since.map_or(from, |it| it.min(from))).is_none()
     }
 
+    /// Notes that an earlier run may have used this key from a round on.
+    pub fn recall(&mut self, key: Key, since: Round) {
+        self.note_call(key, since);
+        let recalled = &mut self.entry(key.number()).recalled;
+        *recalled = Some(recalled.map_or(since, |it| it.min(since)));
+    }
+
+    /// Whether the world has gone back to before the round that this key was recalled with. The next run would not
+    /// look for an event that was made now, and would make another once the world has forgotten the key.
+    pub fn is_early(&self, key: Key, head: Round) -> bool {
+        self.recent.get(&key.number()).is_some_and(|it| it.recalled > Some(head))
+    }
+
     /// Takes back the only call with this key, since that has made no event and never will.
     pub fn forget_call(&mut self, key: Key) {
         self.recent.entry(key.number()).and_modify(|it| it.since = None);
@@ -97,7 +112,7 @@ impl Keys {
     /// Judges a key at the end of a round, by that round's ledger if there is one. World time is `now` periods.
     pub fn judge(&self, key: Key, now: u64, ledger: Option<&Ledger>, trust: &Trust) -> Verdict {
         let Key::Chosen(number) = key else { return Verdict::Undelivered };
-        let Use { since, event, time } = self.recent.get(&number).copied().unwrap_or_default();
+        let Use { since, event, time, .. } = self.recent.get(&number).copied().unwrap_or_default();
         let at_checkpoint = self.at_checkpoint.as_ref().map(|it| (&it.0, &it.1));
         let (table, checksums) =
             ledger.map(|it| (&it.clients, &it.receipt_checksums)).or(at_checkpoint).unzip();

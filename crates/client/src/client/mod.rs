@@ -195,9 +195,12 @@ impl Client {
 
     /// Says that an earlier run may have published with this idempotency key, after its [status](Status::round) had
     /// reached a round. A retry then makes no second event, however many keys the world has forgotten.
+    ///
+    /// If the world has gone back to before that round, as to a backup, the retry ends as unknown until it is there
+    /// again. To go on at once, save the present round in its place, and recall the key with that.
     pub fn recall_key(&mut self, idempotency_key: &[u8], since: Round) {
         let key = self.hands.outbox.key_of(idempotency_key);
-        self.hands.outbox.keys.note_call(key, since);
+        self.hands.outbox.keys.recall(key, since);
     }
 
     /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one

@@ -434,6 +434,12 @@ impl Outbox {
                 (entry.is_undelivered, entry.doom) = (false, Some(BUSY));
                 return Ok(());
             }
+            // A gateway may be a little behind the one that gave the round.
+            _ if self.keys.is_early(entry.key, head) => {
+                let is_far = self.keys.is_early(entry.key, head + LIFE_ROUNDS);
+                (entry.is_undelivered, entry.doom) = (false, is_far.then_some(BUSY));
+                return Ok(());
+            }
             Verdict::Undelivered => entry.is_undelivered = true,
             Verdict::Open(since) => {
                 (entry.is_undelivered, terms.from) = (false, since.map_or(head, |it| it.min(head)));

@@ -320,31 +320,31 @@ fn known_issue_a_call_with_a_key_is_refused_in_a_read_only_world_of_slow_rounds(
     assert!(answers[&keyed].is_some(), "it ends as unknown");
 }
 
-/// The restored world gives the event a round before the one that the program has stored with the key (journal 8701).
+/// The restored world would give the event a round before the one that the program has stored with the key.
 #[test]
-#[should_panic(expected = "a late retry has made a second event")]
-fn known_issue_a_late_retry_repeats_its_event_after_the_host_has_gone_back_to_a_backup() {
-    let copies = |goes_back: bool| {
+fn a_late_retry_makes_no_second_event_after_the_host_has_gone_back_to_a_backup() {
+    let copies = |goes_back: bool, keeps_the_least: bool| {
         let mut town = Town::of(1);
         town.run(5.0);
         let backup = town.houses[0].log.clone();
         town.run(60.0);
         // The host dies under the first call.
         let first = visit(&mut town, false);
-        let since = town.players[first].client.status().round;
+        let mut since = town.players[first].client.status().round;
         town.close_tabs();
         town.restore(if goes_back { backup } else { town.houses[0].log.clone() });
-        for seconds in [660.0, 0.0] {
+        for seconds in [660.0, 660.0, 0.0] {
             let later = visit(&mut town, false);
+            let present = town.players[later].client.status().round;
+            since = if keeps_the_least { since.min(present) } else { since };
             town.players[later].client.recall_key(b"pay", since);
             publish(&mut town, later, "pay", true);
             town.run(5.0);
-            assert!(!copies_of(&town, "pay").is_empty());
+            assert_eq!(copies_of(&town, "pay").is_empty(), present < since);
             town.close_tabs();
             town.run(seconds);
         }
         copies_of(&town, "pay").len()
     };
-    assert_eq!(copies(false), 1);
-    assert_eq!(copies(true), 1, "a late retry has made a second event");
+    assert_eq!([copies(false, false), copies(true, false), copies(true, true)], [1; 3]);
 }
