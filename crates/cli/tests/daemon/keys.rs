@@ -297,10 +297,8 @@ fn a_frame_that_was_sent_before_its_socket_opened_is_no_newer_than_it_is() {
     }
 }
 
-/// That the folder has never run is taken to mean that its key has not (journal 8701).
 #[test]
-#[should_panic(expected = "it denies a delivered event")]
-fn known_issue_the_folder_in_which_a_key_was_made_denies_the_events_of_its_deployed_copy() {
+fn the_folder_in_which_a_key_was_made_denies_no_event_of_its_deployed_copy() {
     let world = World::new();
     let host = world.found("host");
     let join = format!("--join {}", host.contact);

@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use murmuration_core::{Certificate, Identity, PeerId, Position, Record, VoteSecret, World};
 use serde::Serialize;
@@ -355,9 +355,17 @@ fn secret(data_dir: &Path) -> Result<[u8; 32], FileError> {
     read_key(&path)
 }
 
+/// The keys that this process has drawn. Any other may have been copied, and have run elsewhere.
+static DRAWN: Mutex<Vec<Writer>> = Mutex::new(Vec::new());
+
+pub(crate) fn has_drawn(secret: &[u8; 32]) -> bool {
+    crate::lock(&DRAWN).contains(&Writer::of(secret))
+}
+
 /// Gives a directory a key that has never been used.
 pub(crate) fn plant_secret(data_dir: &Path, secret: &[u8; 32]) -> Result<(), FileError> {
     Stamps::renew(data_dir, None, Stamp::unused(Writer::of(secret)))?;
+    crate::lock(&DRAWN).push(Writer::of(secret));
     write_key(&data_dir.join(IDENTITY), secret)
 }
 

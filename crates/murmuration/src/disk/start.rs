@@ -84,6 +84,7 @@ pub(crate) fn open(
     let head = log.head();
     let checksum = log.look(|log| log.checksum_at(head))??;
     let has_run_here = has_been_here && usage == Usage::Surely;
+    let never_ran = usage == Usage::Never && super::data_dir::has_drawn(&dir.secret()?);
     Ok(Opened {
         dir,
         log,
@@ -91,7 +92,7 @@ pub(crate) fn open(
         checksum,
         snapshot_store,
         module_store,
-        never_ran: usage == Usage::Never,
+        never_ran,
         has_run_here,
     })
 }
