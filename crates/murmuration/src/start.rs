@@ -239,7 +239,6 @@ impl Node {
             disk,
             demand: Default::default(),
             feed,
-            began_blank: clock.time().is_zero(),
             clock: watch::Sender::new(clock),
             commitment_secret: blake3::derive_key("murmuration commitment", &secret),
             bans: Mutex::default(),

@@ -11,13 +11,13 @@ const FLAGS: &str = "--api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --
 
 impl World {
     /// A host or a guest.
-    fn friend(&self, name: &str, words: &str) -> Peer {
+    pub fn friend(&self, name: &str, words: &str) -> Peer {
         let mut command = self.command(&format!("{words} --data {name} {FLAGS}"));
         command.stdout(std::process::Stdio::null());
         self.start_with(name, command)
     }
 
-    fn guest(&self, name: &str, of: &str) -> Peer {
+    pub fn guest(&self, name: &str, of: &str) -> Peer {
         let ticket = self.succeeds(&format!("status --data {of} --ticket"));
         self.friend(name, &format!("join {ticket}"))
     }
@@ -272,6 +272,28 @@ fn a_daemon_with_an_old_or_empty_disk_answers_only_once_it_has_caught_up() {
     }
     host.process.signal("CONT");
     assert_eq!([restored.turns(), emptied.turns()], [3, 3]);
+}
+
+#[test]
+fn so_does_one_that_is_restarted_while_it_replaces_a_lost_log() {
+    let world = World::new();
+    world.build("market", MARKET);
+    let host =
+        world.friend("host", "host --game market.wasm --round-ms 50 --voters host").playing();
+    let [stale, guest] = ["stale", "guest"].map(|it| world.guest(it, "host").playing());
+    stale.play(json!(["count"]));
+    let ticket = world.succeeds("status --data stale --ticket");
+    drop(stale);
+    guest.play(json!(["count"]));
+    assert_eq!(guest.turns(), 2);
+    drop((guest, host));
+    fs::remove_dir_all(world.path("guest/log")).unwrap();
+
+    let _stale = world.friend("stale", "join");
+    let guest = world.friend("guest", &format!("join {ticket}"));
+    eventually("it has half of its log", || (guest.status()["position"] == 1).then_some(()));
+    drop(guest);
+    world.friend("guest", "join").get("/v1/state").is_error(503, "game_waits", "not ready");
 }
 
 /// It looks only for that folder, and for activations that are yet to come (journal 8702).
