@@ -42,3 +42,4 @@ mod roots;
 mod rules;
 mod sleeping;
 mod snapshots;
+mod truths;
