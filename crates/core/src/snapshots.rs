@@ -14,6 +14,7 @@ use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::catchup::Catchup;
 use crate::sync::comparison::{Comparison, Game, is_seated, unseated_rounds};
+use crate::sync::heirs::Heirs;
 use crate::sync::snapshot::{Partials, Search};
 use crate::types::{Desync, Manifest, Offer, PeerId, Position, Round, Time};
 use crate::wire::Message;
@@ -46,6 +47,8 @@ pub(crate) struct Snapshots {
     /// The hash that last began or ended a desync. The ledger forgets a sealed one after a while.
     verdict: Option<Offer>,
     comparison: Comparison,
+    /// It has this once it is about to leave.
+    heirs: Option<Heirs>,
 }
 
 impl Snapshots {
@@ -188,9 +191,15 @@ impl Snapshots {
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+        self.heirs.iter_mut().for_each(|it| it.on_message(from, message));
         if let Some(search) = &mut self.search {
             search.transfer.fetcher.on_message(net, from, message);
         }
+    }
+
+    pub fn is_only_holder(&mut self, net: &mut Net, ledger: &Ledger) -> Option<bool> {
+        let heirs = self.heirs.get_or_insert_with(|| Heirs::new(net.now));
+        heirs.are_lacking(net, ledger, |it| self.held.contains(it))
     }
 
     pub fn is_fetching(&self) -> bool {

@@ -281,6 +281,12 @@ pub enum Stopped {
          it may have the only copy, so start it again until the others have caught up"
     )]
     StillSending,
+    /// It left, and none of the members that stay has the game's agreed state.
+    #[error(
+        "this peer has left, and no member that stays has the game's state; \
+         others may be unable to load the game until it is started again"
+    )]
+    OnlyHolder,
     /// It was stopped or dropped.
     #[error("this peer was shut down; start it again to resume")]
     Shutdown,
@@ -482,7 +488,7 @@ impl Coded for Stopped {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Left => ErrorCode::Left,
-            Self::StillNeeded { .. } | Self::StillSending => ErrorCode::Holding,
+            Self::StillNeeded { .. } | Self::StillSending | Self::OnlyHolder => ErrorCode::Holding,
             Self::Shutdown => ErrorCode::ShutDown,
             Self::WrongWorld(_) => ErrorCode::WrongWorld,
             Self::Barred(_) => ErrorCode::Barred,

@@ -155,7 +155,7 @@ fn the_only_copy_of_a_sealed_snapshot_outlives_its_log() {
     let own = play(&host, "own");
     until(|| host.status().sealed_snapshot.is_some());
     let without_a_game = live(start(&world, &other_dir, Some(&host)));
-    answer(host.leave()).unwrap();
+    assert!(matches!(answer(host.leave()), Err(Stopped::OnlyHolder)));
     fs::remove_dir_all(dir.path().join("log")).unwrap();
     assert_eq!(fetch(&start(&world, &dir, Some(&without_a_game))), own);
 }

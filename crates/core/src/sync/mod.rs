@@ -24,6 +24,7 @@ mod descents;
 mod download;
 mod fellows;
 pub(crate) mod fetch;
+pub(crate) mod heirs;
 pub(crate) mod offers;
 mod quiet;
 mod rounds;

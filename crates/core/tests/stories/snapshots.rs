@@ -357,3 +357,21 @@ fn known_issue_a_newcomer_waits_for_the_next_snapshot_if_the_newest_is_older_tha
     let [Gap::Lost { through, .. }] = village.houses[newcomer].gaps[..] else { panic!("one gap") };
     assert!(village.fetch(newcomer, through.0).is_some(), "it has no state");
 }
+
+#[test]
+fn a_taker_is_not_taken_to_have_finished_while_its_line_is_down_for_a_few_seconds() {
+    let mut village = Village::of(3);
+    village.hand_over(0..2, &snapshot(0, "large", 3_000_000));
+    village.with(2, |peer, now| peer.fetch_snapshot(now, Position(0)));
+    let is_awaited = |village: &mut Village| {
+        (0..2).any(|it| village.with(it, |peer, now| peer.takers(now).next().is_some()))
+    };
+    while !is_awaited(&mut village) {
+        village.run(0.01);
+    }
+    village.isolate(&[2]);
+    village.run(5.0);
+    assert!(is_awaited(&mut village), "it has been forgotten");
+    village.run(10.0);
+    assert!(!is_awaited(&mut village), "it is awaited for good");
+}

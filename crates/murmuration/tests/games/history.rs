@@ -288,15 +288,27 @@ fn an_exporters_log_keeps_all_that_follows_its_own_snapshot_although_the_world_h
     assert!(bob.stats().log.retained_after <= own);
 }
 
-/// A leaver does not know what the others hold.
 #[test]
-#[should_panic(expected = "it has left with no word")]
-fn known_issue_a_host_that_quits_with_the_only_state_says_so_although_nobody_is_fetching() {
+fn a_host_that_quits_with_the_only_state_says_so_although_nobody_is_fetching() {
     let game = Game::new(20);
     let ann = game.enter("ann", None);
     publish(&ann, &["a move"]);
     ann.put_snapshot(ann.place(), "the state").wait().unwrap();
     until(|| ann.status().sealed_snapshot.is_some());
     let _server = game.enter("bob", Some(&ann));
-    assert!(answer(ann.leave()).is_err(), "it has left with no word");
+    assert!(matches!(answer(ann.leave()), Err(Stopped::OnlyHolder)), "it has left with no word");
+}
+
+#[test]
+fn a_leaver_has_nothing_to_say_if_another_has_the_state_or_nobody_stays() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    let server = game.enter("server", Some(&ann));
+    for node in [&ann, &bob] {
+        node.put_snapshot(Position(1), "the state").wait().unwrap();
+    }
+    until(|| [&ann, &bob].iter().all(|it| it.status().sealed_snapshot.is_some()));
+    for node in [ann, server, bob] {
+        answer(node.leave()).unwrap();
+    }
 }
