@@ -1,6 +1,7 @@
 //! The log of a world whose rounds end early.
 
 use super::*;
+use crate::log::Files;
 
 /// What a lone gateway appends while it publishes at random times for so many milliseconds, after a quiet start.
 fn a_brisk_history(seed: u64, ms: u64) -> Vec<Record> {
@@ -73,4 +74,19 @@ fn a_crash_at_any_byte_of_terse_records_keeps_all_that_was_synced() {
     let first = records.iter().position(|it| it.round_of_votes() > Some(Round(31))).unwrap();
     assert!(formats(&written(&records[first..]).1).ends_with(&[11, 11]));
     crash_at_any_byte(&records[first..]);
+}
+
+/// A disk may tear any sector that it is writing.
+#[test]
+fn no_byte_that_was_synced_changes_as_a_log_turns_terse() {
+    let (dir, mut synced) = (tempfile::tempdir().unwrap(), Vec::new());
+    let files = Files::new(dir.path().into());
+    let (mut log, _) = Log::open(Box::new(files.again()), ME, 1 << 30).unwrap();
+    for record in a_brisk_history(0, 500).chunks(1) {
+        log.commit(record).unwrap();
+        let first = std::fs::read(files.path(1)).unwrap();
+        assert!(first.starts_with(&synced));
+        synced = first;
+    }
+    assert!(formats(&log).ends_with(&[11]));
 }
