@@ -26,7 +26,7 @@ impl Node {
     /// An answer may be 3 s old. At most 100 members are asked in that time, so a crowd of callers may find some
     /// [awaited](Answer::Awaited) still.
     pub fn members(&self, page: Page) -> Pending<Result<Members, Stopped>> {
-        let (reply, answer) = Pending::new(Err(self.state.why_stopped()));
+        let (reply, answer) = self.state.pending();
         let (orders, began) = (self.orders.downgrade(), Instant::now());
         self.state.runtime.spawn(async move {
             // The peer forgets one answer while another is awaited.

@@ -116,7 +116,7 @@ impl Node {
 
     /// Stores a module durably, serves it to other peers and clients from then on, and gives its hash.
     pub fn keep_module(&self, bytes: impl Into<Bytes>) -> Pending<Result<[u8; 32], ModuleError>> {
-        let (reply, answer) = Pending::new(Err(self.state.why_stopped().into()));
+        let (reply, answer) = self.state.pending();
         let (state, module) = (self.state.clone(), ModuleSource::Bytes(bytes.into()));
         self.state.runtime.spawn_blocking(move || {
             let is_running = state.stopped().map_or(Ok(()), |it| Err(it.into()));
@@ -141,7 +141,7 @@ impl Node {
     /// The same, given only what the owner has signed.
     #[doc(hidden)]
     pub fn spread_offer(&self, offer: BlobOffer) -> Pending<Result<(), ModuleError>> {
-        let (mut reply, answer) = Pending::new(Err(self.state.why_stopped().into()));
+        let (mut reply, answer) = self.state.pending();
         let state = self.state.clone();
         self.state.runtime.spawn(async move {
             tokio::select! {
@@ -157,7 +157,7 @@ impl Node {
     /// The search goes on until it succeeds or the answer is dropped. Ask only for a hash that the world's founding or
     /// its owner has named, since whatever has that hash is kept for good.
     pub fn fetch_module(&self, hash: [u8; 32]) -> Pending<Result<Bytes, Stopped>> {
-        let (mut reply, answer) = Pending::new(Err(self.state.why_stopped()));
+        let (mut reply, answer) = self.state.pending();
         let state = self.state.clone();
         self.state.runtime.spawn(async move {
             tokio::select! {

@@ -87,7 +87,7 @@ impl Node {
         idempotency_key: &[u8],
         after: Position,
     ) -> Pending<Result<KeyFate, Stopped>> {
-        let (reply, answer) = Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown)));
+        let (reply, answer) = self.state.pending();
         let request = Request::LookUp(idempotency_key.to_vec(), after, reply);
         if let Err(TrySendError::Full(Request::LookUp(.., reply))) = self.calls.try_send(request) {
             let _ = reply.send(Ok(KeyFate::Pending));

@@ -74,8 +74,7 @@ impl Node {
         (id, showdown): ([u8; 32], &Showdown),
         value: Option<&[u8]>,
     ) -> Pending<Result<Revealed, ShowdownError>> {
-        let (reply, answer) =
-            Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown).into()));
+        let (reply, answer) = self.state.pending();
         if let Err(error) = showdown.check(value) {
             let _ = reply.send(Err(error.into()));
         } else {

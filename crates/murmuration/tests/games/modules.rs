@@ -257,10 +257,8 @@ fn a_module_that_has_been_spread_is_on_the_other_voters_disk() {
     assert!(stored_module(&game.dir.path().join("bob"), hash).unwrap() == Some(bytes));
 }
 
-/// Each call works out how it would fail when it begins, while its peer still runs (journal 8701).
 #[test]
-#[should_panic(expected = "a banned player is told that it has shut its peer down")]
-fn known_issue_a_call_that_is_open_as_its_peer_is_barred_ends_as_shut_down() {
+fn a_call_that_is_open_as_its_peer_is_barred_says_so() {
     // Nobody has that module, so the call sleeps between its offers, and the stop nearly always finds it there.
     for _ in 0..5 {
         let game = Game::new(20);
