@@ -90,15 +90,17 @@ impl Client {
 
     /// A client for the peer that runs in `dir`. Its address is read from there unless given.
     pub fn open(dir: &Path, api: Option<SocketAddr>) -> anyhow::Result<Self> {
-        anyhow::ensure!(
-            !data_dir::is_embedded(dir),
-            "the peer in {} has no API, since it is inside a game or is just starting; have the game serve one, as docs/operations.md says",
-            dir.display()
-        );
+        let no_peer =
+            || format!("no peer is running in {}; start one with `murmuration run`", dir.display());
+        if data_dir::has_had_no_api(dir) {
+            anyhow::ensure!(murmuration::is_in_use(dir), no_peer());
+            anyhow::bail!(
+                "the peer in {} has no API, since it is inside a game or is just starting; have the game serve one, as docs/operations.md says",
+                dir.display()
+            );
+        }
         let (token, is_direct) = (data_dir::read_token(dir)?, api.is_none());
-        let api = api.or_else(|| Some(Addresses::read_current(dir)?.api)).with_context(|| {
-            format!("no peer is running in {}; start one with `murmuration run`", dir.display())
-        })?;
+        let api = api.or_else(|| Some(Addresses::read_current(dir)?.api)).with_context(no_peer)?;
         Ok(Self::with(dialable(api), token, is_direct))
     }
 

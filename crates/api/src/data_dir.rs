@@ -63,7 +63,7 @@ impl Addresses {
 }
 
 /// Whether `dir` is a peer's, and no daemon has run there.
-pub(crate) fn is_embedded(dir: &Path) -> bool {
+pub(crate) fn has_had_no_api(dir: &Path) -> bool {
     let has = |name| dir.join(name).try_exists().ok();
     (has("world-id"), has(TOKEN)) == (Some(true), Some(false))
 }

@@ -26,6 +26,7 @@ mod worker;
 
 pub use access::{Access, origin};
 pub use advice::remedy;
+pub use api::check_cursors;
 pub use client::{Client, ClientError, Items};
 pub use data_dir::{Addresses, check_tokens};
 pub use embedded::{ServeError, Serving, serve};

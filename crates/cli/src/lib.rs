@@ -21,7 +21,7 @@ pub use murmuration_api::{
     Accepted, Addresses, Answer, Client, ClientError, CouncilReport, Cursor, DesyncReport, Fate,
     GameReport, GapItem, Item, Items, LinkReport, MAX_BATCH_EVENTS, Outcome, Payload, Place,
     Problem, Publication, Report, RollReport, ShortfallReport, SnapshotProgress, SnapshotReport,
-    Turn, Unfetched, check_tokens, remedy, state_path,
+    Turn, Unfetched, check_cursors, check_tokens, remedy, state_path,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};
 #[doc(hidden)]

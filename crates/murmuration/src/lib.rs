@@ -105,11 +105,12 @@ pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
 #[doc(hidden)]
 pub use disk::snapshot_store::stored_snapshot;
-pub use disk::start::check_start;
+pub use disk::start::{check_folder, check_start};
 #[doc(hidden)]
 pub use disk::{
-    data_dir::HAS_CURSOR, data_dir::HAS_GAME, secret_file::create_private_dir,
-    secret_file::link_target, secret_file::write_whole, start::ARCHIVE,
+    data_dir::HAS_CURSOR, data_dir::HAS_GAME, folder_lock::is_in_use,
+    secret_file::create_private_dir, secret_file::link_target, secret_file::write_whole,
+    start::ARCHIVE,
 };
 pub use error::ModuleError;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};

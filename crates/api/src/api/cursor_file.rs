@@ -16,6 +16,7 @@ use crate::data_dir;
 
 /// The whole file is rewritten for each change, so it stays small.
 pub(super) const MAX_CURSORS: usize = 256;
+const FILE: &str = "cursors.json";
 const NO_PANIC: &str = "nothing panics while it holds the cursors";
 
 /// What the file holds. No cursor's name has an `@`.
@@ -93,16 +94,25 @@ pub(super) struct Turn {
     stored: Arc<RwLock<Cursors>>,
 }
 
+fn read(path: &Path) -> anyhow::Result<Cursors> {
+    let stored = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Cursors::default()),
+        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    };
+    stored.with_context(|| {
+        format!("cannot read {}; mend it, or delete it to forget all cursors", path.display())
+    })
+}
+
+/// Checks the named cursors in a data directory, if it has any.
+pub fn check_cursors(dir: &Path) -> anyhow::Result<()> {
+    read(&dir.join(FILE)).map(drop)
+}
+
 impl CursorFile {
     pub fn open(dir: &Path, own: &str) -> anyhow::Result<Self> {
-        let path = dir.join("cursors.json");
-        let stored = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Cursors::default()),
-            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-        };
-        let stored: Cursors = stored.with_context(|| {
-            format!("cannot read {}; mend it, or delete it to forget all cursors", path.display())
-        })?;
+        let path = dir.join(FILE);
+        let stored = read(&path)?;
         if !stored.world.starts_with(own) && !own.starts_with(&stored.world) {
             tracing::warn!(
                 "the cursors in {} are of another world, and are ignored",

@@ -37,6 +37,7 @@ use murmuration::Node;
 use tokio::runtime::Handle;
 
 use self::cursor_file::CursorFile;
+pub use self::cursor_file::check_cursors;
 use self::error::ApiError;
 use self::fanout::Fanout;
 use self::guard::Guard;

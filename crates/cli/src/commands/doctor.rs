@@ -112,10 +112,11 @@ impl Args {
         let own = self.data.join(murmuration::WORLD_FILE);
         // A host that has the owner's key certifies itself as it starts.
         let is_host = WorldFile::owner_key_path(&own).exists();
-        let path = self.world.clone().or(own.exists().then_some(own)).filter(|_| !is_host);
+        let path = self.world.clone().or((is_host || own.exists()).then_some(own));
         let file = path.as_deref().map(WorldFile::load).transpose()?;
-        murmuration::check_start(&self.data, file.as_ref().map(|it| &it.world))?;
-        murmuration_cli::check_tokens(&self.data)
+        murmuration::check_folder(&self.data, file.as_ref().map(|it| &it.world), is_host)?;
+        murmuration_cli::check_tokens(&self.data)?;
+        murmuration_cli::check_cursors(&self.data)
     }
 
     fn exposed_secrets(&self) -> Vec<Finding> {

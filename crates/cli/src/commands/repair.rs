@@ -56,7 +56,7 @@ fn describe(repaired: Option<Repaired>) -> String {
         ""
     };
     format!(
-        "{lost} Any ban or change of the settings in those rounds is gone too, and the owner must \
-         repeat it. Start the peer again{how}."
+        "{lost} Any ban or change of the settings or the voters in those rounds is gone too, and the \
+         owner must repeat it. Start the peer again{how}."
     )
 }

@@ -144,10 +144,8 @@ fn a_command_whose_output_is_closed_does_its_work_and_keeps_its_exit_code() {
     assert!(!unread("doctor --data a --world world"));
 }
 
-/// It looks for a token, and not at the folder's lock (journal 8701).
 #[test]
-#[should_panic(expected = "it says that a peer runs")]
-fn known_issue_status_takes_a_daemon_that_failed_to_start_for_a_peer_inside_a_game() {
+fn status_says_that_no_peer_runs_after_a_first_start_has_failed() {
     let world = World::new();
     drop(world.found("lost"));
     fs::create_dir(world.path("new")).unwrap();
@@ -157,13 +155,11 @@ fn known_issue_status_takes_a_daemon_that_failed_to_start_for_a_peer_inside_a_ga
         "founded",
     );
     let said = world.run("status --data new", b"").unwrap_err();
-    assert!(!said.contains("inside a game"), "it says that a peer runs: {said}");
+    assert!(said.contains("no peer is running"), "it says that a peer runs: {said}");
 }
 
-/// It takes a missing owner's key for the sign of a copied world file (journal 8701).
 #[test]
-#[should_panic(expected = "it advises deleting the new world")]
-fn known_issue_a_studios_first_server_is_told_to_delete_its_folder() {
+fn a_studios_first_server_is_not_told_to_delete_its_folder() {
     let keys = World::new();
     let world = World::with(&format!("--round-ms 20 --voters {}", keys.succeeds("id --data a")));
     fs::rename(keys.path("a"), world.path("a")).unwrap();

@@ -214,19 +214,25 @@ fn the_doctor_finds_no_fault_with_a_peer_inside_a_game() {
     assert!(world.succeeds("--version").contains("link protocol murmuration/"));
 }
 
-/// It skips a host's world file to spare its certificate, and with that the check of the key (journal 8701).
 #[test]
-#[should_panic(expected = "the doctor finds no problem")]
-fn known_issue_the_doctor_passes_a_host_that_has_lost_its_key() {
+fn the_doctor_finds_what_keeps_a_host_from_starting() {
     let world = World::new();
     let host = "host --data host --api 127.0.0.1:0 --listen 127.0.0.1:0 --no-port-mapping --search-lan false";
     let mut peer = world.start_with("host", world.command(host)).live();
     peer.process.signal("TERM");
     assert!(peer.process.wait().success());
-    fs::remove_file(world.path("host/identity")).unwrap();
-    let finds_it = world.run("doctor --data host", b"").is_err();
-    assert!(world.run(host, b"").is_err());
-    assert!(finds_it, "the doctor finds no problem");
+    world.succeeds("doctor --data host");
+    for name in ["identity", "world.toml", "cursors.json"] {
+        let path = world.path(&format!("host/{name}"));
+        let sound = fs::read(&path).unwrap_or_default();
+        for is_lost in [false, true].into_iter().filter(|&it| !it || name != "cursors.json") {
+            if is_lost { fs::remove_file(&path) } else { fs::write(&path, "damage") }.unwrap();
+            let finds_it = world.run("doctor --data host", b"").is_err();
+            assert!(world.run(host, b"").is_err());
+            assert!(finds_it, "the doctor finds no problem with {name}");
+            fs::write(&path, &sound).unwrap();
+        }
+    }
 }
 
 /// The steps of the guide to operations. Only root can take them.

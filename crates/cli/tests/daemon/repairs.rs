@@ -187,10 +187,8 @@ fn assert_keeps_calling(world: &World, address: &str) {
     assert!((0..10).all(|_| is_knocked_at()), "its knocks grow rare");
 }
 
-/// A ban or a change of the settings is named, and waits for a repair by hand (journal 8701).
 #[test]
-#[should_panic(expected = "it calls the rounds empty")]
-fn known_issue_a_recovery_gives_up_a_change_of_the_voters_without_a_word() {
+fn a_change_of_the_voters_that_a_recovery_gives_up_is_named() {
     let world = World::with("--round-ms 20");
     let [_a, b] = return_past_a_recovery(&world, |_| {
         let [b, c] = ["b", "c"].map(|it| world.succeeds(&format!("id --data {it}")));

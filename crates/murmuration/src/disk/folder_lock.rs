@@ -49,6 +49,12 @@ impl FolderLock {
     }
 }
 
+/// Whether a peer or a command has a data directory now.
+#[doc(hidden)]
+pub fn is_in_use(folder: &Path) -> bool {
+    matches!(FolderLock::take(folder, false), Err(StartError::DirectoryInUse(_)))
+}
+
 fn open(path: &Path, may_create: bool) -> io::Result<Option<File>> {
     let is_read_only = |error: &io::Error| {
         matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)

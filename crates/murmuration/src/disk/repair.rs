@@ -87,7 +87,7 @@ impl Node {
         }
     }
 
-    /// Whether the log has a ban or a change of the settings after a round, or cannot show that it has none.
+    /// Whether the log has a command of the owner's after a round, or cannot show that it has none.
     async fn may_have_commands_after(&self, mut round: Round) -> bool {
         let mut has_any = false;
         loop {
@@ -127,6 +127,7 @@ fn warn_of_commands(block: &Block) -> bool {
         Item::Change(Change::Amend(it)) => {
             Some(format!("revision {} of the settings", it.settings.revision))
         }
+        Item::Change(Change::Name(it)) => Some(format!("revision {} of the voters", it.revision)),
         _ => None,
     }));
     for command in &commands {

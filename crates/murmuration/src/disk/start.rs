@@ -8,7 +8,7 @@ use crate::date::today;
 use crate::disk::anchors;
 use crate::disk::data_dir::DataDir;
 use crate::disk::module_store::ModuleStore;
-use crate::disk::secret_file::if_present;
+use crate::disk::secret_file::{if_present, is_present};
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::Usage;
 use crate::log::{self, Log};
@@ -100,11 +100,26 @@ pub(crate) fn open(
 /// Makes those checks of a start that only read, in the directory of a peer that has run. Given its world, that includes
 /// whether the peer is welcome there, as far as its own log shows.
 pub fn check_start(data_dir: &Path, world: Option<&World>) -> Result<(), StartError> {
+    check_folder(data_dir, world, false)
+}
+
+/// The same. A peer that `certifies_itself` as it starts is always welcome.
+#[doc(hidden)]
+pub fn check_folder(
+    data_dir: &Path,
+    world: Option<&World>,
+    certifies_itself: bool,
+) -> Result<(), StartError> {
     let dir = DataDir::existing(data_dir)?;
     dir.check_files()?;
     let recovered = log::recoverable(&mut dir.files())?;
     let has_history = matches!(recovered.first(), Some(Record::Checkpoint(_)));
+    has_history.then(|| dir.secret()).transpose()?;
     let Some(world) = world.filter(|_| has_history) else { return Ok(()) };
+    if certifies_itself {
+        let is_other = is_present(&data_dir.join("world-id"))? && !dir.has_been_in(world)?;
+        return if is_other { Err(StartError::OtherWorld(data_dir.into())) } else { Ok(()) };
+    }
     let identity = Identity::from_secret(dir.secret()?).with_certificate(dir.certificate()?);
     let config = Config {
         world: world.clone(),

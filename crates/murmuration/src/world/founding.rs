@@ -165,10 +165,13 @@ impl WorldFile {
             let table = format!("\n[founder]\nid = \"{me}\"\nfounding = \"{name}\"\n");
             let written = file.write_all(table.as_bytes()).and_then(|()| file.sync_all());
             written.inspect_err(|_| _ = file.set_len(length))?;
-            if !matches!(Self::owner_key_path(path).try_exists(), Ok(true)) {
+            // The owner has chosen a named voter, and is told to keep its own key elsewhere.
+            let is_chosen = self.world.voters.contains(&me);
+            if !is_chosen && !matches!(Self::owner_key_path(path).try_exists(), Ok(true)) {
                 tracing::warn!(
                     "starting a new history from what looks like a copy of a world's file; if that world \
-                     is already running, this is another one, so delete this data directory and join it"
+                     has never run, all is well; if it is already running, this is another one, so delete this data \
+                     directory and join it"
                 );
             }
         }

@@ -84,7 +84,7 @@ pub fn describe_recovery(roll: &Roll) -> String {
             .into(),
         "- Peers that joined after this history ends may not have been asked. If one runs, recover there."
             .into(),
-        "- The same goes for bans and changes of the settings. Repeat any that this peer lacks."
+        "- The same goes for bans and changes of the settings or the voters. Repeat any that this peer lacks."
             .into(),
     ];
     if roll.latest_history != roll.history {
