@@ -398,10 +398,8 @@ fn known_issue_a_replay_fails_for_a_module_that_its_peer_lacks_and_the_host_has(
     }
 }
 
-/// The new certificate gets the old one's proof of the account, which has another date (journal 8702).
 #[test]
-#[should_panic(expected = "the renewal has stopped its game")]
-fn known_issue_a_host_with_an_account_cannot_play_once_it_has_renewed_its_certificate() {
+fn a_host_with_an_account_plays_on_once_it_has_renewed_its_certificate() {
     let world = World::new();
     world.build("market", MARKET);
     let start = || world.friend("host", "host --game market.wasm --round-ms 20 --certified");

@@ -290,12 +290,19 @@ fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
     // A world that has come to need certificates since its founding had its host get one for that.
     let old = read_certificate(data_dir)?;
     let is_due = old.map_or(world.certified, |it| {
-        it.validity.expires <= today() + RENEW_BEFORE || is_ahead(it.validity.issued)
+        let issued = it.validity.issued;
+        // No game takes an account whose proof came with another certificate.
+        let is_mismatched = it.account.and_then(|it| it.issued()).is_some_and(|it| it != issued);
+        it.validity.expires <= today() + RENEW_BEFORE || is_ahead(issued) || is_mismatched
     });
     if is_due {
-        let mut new =
-            OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
-        new.account = read_certificate(data_dir)?.and_then(|it| it.account);
+        let (owner, me, proof) =
+            (OwnerKey::load(&key)?, peer_id(data_dir)?, old.and_then(|it| it.account));
+        let account = proof.as_ref().and_then(|it| it.account_of(world, me));
+        let new =
+            owner.certify_account(world, me, MAX_CERTIFICATE_LIFE, account).map_err(|why| {
+                FileError::Invalid { path: data_dir.join(CERTIFICATE), problem: why.to_string() }
+            })?;
         write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
     }
     Ok(())
