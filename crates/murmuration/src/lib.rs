@@ -60,6 +60,7 @@ mod pending;
 mod publishing;
 mod rest;
 mod runtime;
+mod sealed_snapshots;
 pub mod seam;
 mod showdown;
 mod snapshot_turns;

@@ -15,7 +15,7 @@ use crate::game_files::game_files;
 use crate::module_source::ModuleSource;
 use crate::node::State;
 use crate::order::Order;
-use crate::snapshots::{ask, blocking};
+use crate::sealed_snapshots::{ask, blocking};
 use crate::world::ticket::recertify_host;
 use crate::{FileError, Node, Options, Pending, StartError, Stopped, WORLD_FILE, World, WorldFile};
 

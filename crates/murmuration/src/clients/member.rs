@@ -10,7 +10,7 @@ use murmuration_core::params::{GIVEN_SHARE, PACKET_OVERHEAD_BYTES};
 use murmuration_core::{Peer, Read, Record};
 
 use crate::node::State;
-use crate::snapshots::fetch_sealed;
+use crate::sealed_snapshots::fetch_sealed;
 use crate::{Address, lock};
 
 /// The member's own upload is an average over about this many looks.
