@@ -49,6 +49,8 @@ mod log;
 pub mod logging;
 mod members;
 mod migrate;
+mod module_search;
+mod module_signs;
 mod module_source;
 mod modules;
 mod net;

@@ -111,6 +111,7 @@ impl Node {
     pub fn note_module_game(&self) {
         // Without the file the next run only claims an earlier version until its game is ready.
         _ = std::fs::write(self.options().data_dir.join(crate::HAS_GAME), "module\n");
+        self.state.module_signs.conclude(true);
         _ = self.orders.send(Order::ClaimNewest);
     }
 

@@ -19,6 +19,7 @@ use crate::disk::timed::Timed;
 use crate::disk::watermark::WatermarkFile;
 use crate::disk::{handovers, spent_keys, way_back};
 use crate::driver::{Driver, Inputs};
+use crate::module_signs::ModuleSigns;
 use crate::net::Socket;
 use crate::net::forwarder::{Forwarder, Leases};
 use crate::net::opener::Opener;
@@ -191,6 +192,7 @@ impl Node {
         }
         let snapshot = snapshot_store.manifests().last().map(|newest| newest.offer().position);
         let has_game = options.data_dir.join(crate::HAS_GAME).exists();
+        let module_signs = ModuleSigns::new(&options.world.world, &options.data_dir)?;
         peer.time_recoveries();
         // An archive needs every round anyway, and their holders may drop them while it leaps.
         peer.allow_leaps(!log.is_archive() && (has_game || options.world.world.module().is_some()));
@@ -248,6 +250,7 @@ impl Node {
             timed: Timed::of(&options.data_dir),
             snapshot_store: Arc::new(snapshot_store),
             module_store,
+            module_signs,
             snapshot_turns: crate::snapshot_turns::Turns::new(orders.downgrade()),
             gateway,
             runtime: tokio::runtime::Handle::current(),

@@ -296,10 +296,8 @@ fn so_does_one_that_is_restarted_while_it_replaces_a_lost_log() {
     world.friend("guest", "join").get("/v1/state").is_error(503, "game_waits", "not ready");
 }
 
-/// It looks only for that folder, and for activations that are yet to come (journal 8702).
 #[test]
-#[should_panic(expected = "it takes the world to have no game")]
-fn known_issue_a_daemon_that_restarts_without_an_activated_module_never_runs_the_game() {
+fn a_daemon_that_restarts_without_an_activated_module_fetches_it() {
     let world = World::new();
     world.build("market", MARKET);
     let host = world.friend("host", "host --round-ms 20 --voters host").live();
@@ -308,16 +306,24 @@ fn known_issue_a_daemon_that_restarts_without_an_activated_module_never_runs_the
     assert_eq!(guest.playing().turns(), 0);
     fs::remove_dir_all(world.path("guest/modules")).unwrap();
 
-    let guest = world.guest("guest", "host").live();
+    let mut guest = world.guest("guest", "host").live();
     host.play(json!(["count"]));
     let has_game = guest.sees_within(100, || guest.get("/v1/state").json()["error"] != "no_game");
     assert!(has_game, "it takes the world to have no game");
+
+    // The same goes for one that had not run it yet, and so has no snapshot.
+    for losses in [&["modules", "has-game"][..], &["modules", "has-game", "snapshots"]] {
+        drop(guest.playing());
+        for path in losses.iter().map(|it| world.path(&format!("guest/{it}"))) {
+            fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).unwrap();
+        }
+        guest = world.guest("guest", "host").live().playing();
+        assert_eq!(guest.turns(), 1);
+    }
 }
 
-/// The module is stored before it is judged, and then wakes a session at each start (journal 8702).
 #[test]
-#[should_panic(expected = "no snapshot is agreed any more")]
-fn known_issue_a_refused_activation_ends_a_voters_no_game_for_good() {
+fn a_refused_activation_leaves_a_voter_with_no_game() {
     let world = World::new();
     world.build("market", MARKET);
     let start = || world.friend("server", "host --round-ms 20 --voters host --no-game").live();
@@ -333,12 +339,15 @@ fn known_issue_a_refused_activation_ends_a_voters_no_game_for_good() {
     store(&players, 1);
     server.has_sealed(1);
     assert!(world.run("game activate market.wasm --data server", b"").is_err());
+    store(&players, 2);
+    server.has_sealed(2);
     drop((server, players));
+    assert!(!world.path("server/has-game").exists());
 
     let server = start();
     players = ["ann", "bob"].map(|it| world.guest(it, "server").live());
-    store(&players, 2);
-    let is_agreed = server.sees_within(400, || server.status()["sealed_snapshot"]["position"] == 2);
+    store(&players, 3);
+    let is_agreed = server.sees_within(400, || server.status()["sealed_snapshot"]["position"] == 3);
     assert!(is_agreed, "no snapshot is agreed any more");
 }
 
@@ -438,4 +447,32 @@ fn known_issue_no_draw_happens_after_a_recovery_that_leaves_every_named_voter_ou
     let guest = guest.live().playing();
     assert_eq!(guest.play(json!(["toil"]))["ok"], true);
     assert!(guest.sees_within(400, || guest.turns() == 2), "the draw never gets its numbers");
+}
+
+#[test]
+fn a_peer_with_no_session_takes_no_snapshot_of_its_programs_once_a_module_is_activated() {
+    use murmuration::{Node, Options, Position, SnapshotError};
+
+    let world = World::new();
+    world.build("market", MARKET);
+    let start = || {
+        let voters =
+            |world: &mut murmuration::World, me| (world.round_ms, world.voters) = (20, vec![me]);
+        let mut options = Options::host(world.path("host"), voters).unwrap();
+        options.listen = "127.0.0.1:0".parse().unwrap();
+        (options.search_lan, options.no_port_mapping) = (false, true);
+        let host = Node::start(options).unwrap();
+        host.live().wait().unwrap();
+        host
+    };
+    let mut host = start();
+    let guest = world.friend("guest", &format!("join {}", host.ticket())).live();
+    world.orders("game activate market.wasm --data guest --owner-key host/world.toml.owner-key");
+    guest.playing().play(json!(["count"]));
+    for _ in 0..2 {
+        let stored = host.put_snapshot(Position(2), "its own").wait();
+        assert!(matches!(stored, Err(SnapshotError::HasModule)), "{stored:?}");
+        host.stop().wait();
+        host = start();
+    }
 }

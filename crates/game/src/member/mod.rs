@@ -12,14 +12,13 @@ mod session;
 mod signal;
 mod tentative;
 
-use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use murmuration::{Delivery, Gap, HAS_GAME, Node, Position, Stopped, Topic};
+use murmuration::{HAS_GAME, Node, Stopped, Topic};
 use murmuration_module::Module;
 
 pub use self::activation::Activation;
@@ -30,9 +29,7 @@ pub(crate) use self::repair::Restarts;
 pub use self::retell::Retelling;
 pub use self::session::JsonSession;
 pub(crate) use self::signal::Signal;
-use crate::activation::activated_module;
 use crate::engine::{Engine, Manner, Order, Reached};
-use crate::game::Game;
 use crate::outbox::Outbox;
 use crate::screen::Desk;
 use crate::{GameError, Opening, lock};
@@ -86,10 +83,17 @@ impl Shared {
         self.is_closed.load(Ordering::SeqCst)
     }
 
-    /// Blocks until the world is known to have a module, or the owner activates one here.
+    /// Has the log keep what the game needs.
+    fn mark_folder(&self) -> Result<(), GameError> {
+        let path = self.node().options().data_dir.join(HAS_GAME);
+        let marked = std::fs::File::options().append(true).create(true).open(&path);
+        marked.map(drop).map_err(|it| GameError::Disk(format!("{}: {it}", path.display())))
+    }
+
+    /// Blocks until the world is known to have a module, or the owner activates one here. Until then it leaves the
+    /// world's snapshots to whatever else takes them.
     fn lie_dormant(&self) -> Result<(), GameError> {
-        let (node, waker) = (self.node(), Waker::from(self.work.clone()));
-        let mut found = pin!(until_module(&node));
+        let (mut found, waker) = (self.node().until_module(), Waker::from(self.work.clone()));
         loop {
             let seen = self.work.count();
             if self.is_closed() {
@@ -99,7 +103,9 @@ impl Shared {
             } else if let std::task::Poll::Ready(result) =
                 found.poll_unpin(&mut Context::from_waker(&waker))
             {
-                return Ok(result?);
+                result?;
+                self.open_outbox()?;
+                return self.mark_folder();
             }
             self.work.wait(seen, Duration::from_secs(3600));
         }
@@ -143,36 +149,5 @@ impl Shared {
         }
         link.close();
         Ok(())
-    }
-}
-
-/// Ends once the world is known to have a module. Until then it leaves the world's snapshots to whatever else takes them.
-async fn until_module(node: &Node) -> Result<(), Stopped> {
-    if node.world().module().is_some() || murmuration::has_modules(&node.options().data_dir) {
-        return Ok(());
-    }
-    let mut after = node.place();
-    loop {
-        let mut stream = node.subscribe(after);
-        stream.allow_gaps();
-        stream.prefer_snapshots();
-        let through = loop {
-            match stream.next().await {
-                Ok(Delivery::Event(it))
-                    if activated_module(node.world(), &it.payload).is_some() =>
-                {
-                    return Ok(());
-                }
-                Ok(Delivery::Gap(Gap::Lost { through, .. })) => break through,
-                Ok(_) => {}
-                Err(Stopped::GivenUp(it)) if !it.needs_repair => break Position(0),
-                Err(stopped) => return Err(stopped),
-            }
-        };
-        after = if through > Position(0) { stream.bookmark() } else { node.place() };
-        node.live().await?;
-        if node.read_snapshot(Position(0)).await?.is_some_and(|it| Game::has_made(&it.bytes)) {
-            return Ok(());
-        }
     }
 }

@@ -85,6 +85,7 @@ impl JsonSession {
         });
         if !opening.is_daemon {
             shared.open_outbox()?;
+            shared.mark_folder()?;
             screen.note_moves();
         }
         let (mut showing, own) = (Showing::new(shared.clone()), shared.clone());

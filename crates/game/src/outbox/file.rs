@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::task::Waker;
 
 use murmuration::forks::Locked;
-use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
+use murmuration::{PeerId, Topic, write_whole};
 use murmuration_chain::types::codec::prefix;
 
 use super::syncer::Syncer;
@@ -91,11 +91,6 @@ impl Outbox {
             TryLockError::Error(error) => failed(&path)(error),
         })?;
         let lock = Locked::new(lock);
-        File::options()
-            .append(true)
-            .create(true)
-            .open(folder.join(HAS_GAME))
-            .map_err(failed(folder))?;
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             read => Some(read.map_err(failed(&path))?),

@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `spare-checkpoint`, `has-game`, `has-cursor`, `log/`, `modules/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `spare-checkpoint`, `has-game`, `has-cursor`, `no-module`, `log/`, `modules/` and `snapshots/`.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -108,7 +108,8 @@ pub(crate) struct Runner {
     pub(super) orders: mpsc::Sender<Order>,
     /// Each is noted before the board has its news.
     pub(super) outcomes: Arc<Outcomes>,
-    is_founded_with_module: bool,
+    /// Whether the world has a module, once the peer has looked.
+    verdict: watch::Receiver<Option<bool>>,
     /// Its folder has a module, which the world may have been given later.
     has_kept_one: bool,
 }
@@ -151,16 +152,16 @@ impl Runner {
         board: watch::Receiver<Board>,
         orders: mpsc::Sender<Order>,
     ) -> Self {
-        let is_founded_with_module = node.world().module().is_some();
+        let verdict = node.module_verdict();
         let has_kept_one = murmuration::has_modules(&node.options().data_dir);
-        Self { board, orders, outcomes: Outcomes::of(node), is_founded_with_module, has_kept_one }
+        Self { board, orders, outcomes: Outcomes::of(node), verdict, has_kept_one }
     }
 
     /// Whether the world plays by a module, as far as this peer knows.
     pub fn has_module(&self) -> bool {
         let board = self.board.borrow();
         let is_unsure = self.has_kept_one && !matches!(board.waiting, Some((Wait::Rules, _)));
-        self.is_founded_with_module || is_unsure || board.view.module().is_some()
+        self.verdict.borrow().unwrap_or(is_unsure) || board.view.module().is_some()
     }
 
     /// Waits until the session has freed its outbox, which it does once its peer has stopped.
