@@ -16,6 +16,7 @@ use murmuration::{
 use murmuration_client::{Delivery, Item};
 use murmuration_module::ModuleId;
 
+use super::crossing::{Crossing, cross};
 use super::lookout::Lookout;
 use super::reveals::Reveals;
 use super::saver::{Due, Saver, keep, keep_sealed};
@@ -51,6 +52,10 @@ pub(super) struct Member {
     has_played: bool,
     /// It was opened after a cursor, so it replays every event that can be had.
     needs_all_news: bool,
+    /// The place before the last lost gap that it has read, and that gap's end.
+    gap: Option<(Bookmark, Position)>,
+    /// Nobody had a snapshot past a gap, so it waits for events that its peer has skipped.
+    replays_gaps: bool,
     /// When to look how far behind it has opened, until it has done so with its peer live.
     shortcut_at: Option<Instant>,
     /// The search for the snapshot that it is far behind. If that has failed, it looks again only once its peer is live.
@@ -83,7 +88,7 @@ pub(super) struct Member {
 
 enum Source {
     Repairing(BoxFuture<'static, Result<Node, GameError>>),
-    Searching(BoxFuture<'static, Result<Option<Snapshot>, Stopped>>),
+    Searching(BoxFuture<'static, Result<Found, Stopped>>),
     Stream(Box<Subscription>),
     /// It has said that something was given up, and waits for a restart.
     GivenUp,
@@ -99,22 +104,29 @@ fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
     stream::unfold(node.states(), |mut it| async { Some((it.next().await?, it)) }).fuse().boxed()
 }
 
-async fn search(node: Node, start: Start, has_played: bool) -> Result<Option<Snapshot>, Stopped> {
-    match start {
+/// The snapshot to begin at, if any, and whether the events of a gap are to be replayed for want of a later one.
+type Found = (Option<Snapshot>, bool);
+
+async fn search(
+    node: Node,
+    start: Start,
+    has_played: bool,
+    before_gap: Option<Bookmark>,
+) -> Result<Found, Stopped> {
+    let found = match start {
         Start::Newest => match node.own_snapshot(Position(u64::MAX), false).await? {
-            None if !has_played => node.module_snapshot(Position(0)).await,
-            own => Ok(own),
+            None if !has_played => node.module_snapshot(Position(0)).await?,
+            own => own,
         },
-        Start::Before(position) => node.own_snapshot(position, false).await,
-        Start::Agreed(position) => node.own_snapshot(position, true).await,
-        Start::AtLeast(position) => loop {
-            match node.module_snapshot(position).await? {
-                None => Delay::new(ASK_AGAIN).await,
-                found => break Ok(found),
-            }
+        Start::Before(position) => node.own_snapshot(position, false).await?,
+        Start::Agreed(position) => node.own_snapshot(position, true).await?,
+        Start::AtLeast(position) => match cross(&node, position, before_gap).await? {
+            Crossing::Snapshot(found) => Some(found),
+            Crossing::Events => return Ok((node.own_snapshot(position, false).await?, true)),
         },
         Start::After(_) => unreachable!("that needs no snapshot"),
-    }
+    };
+    Ok((found, false))
 }
 
 impl Member {
@@ -126,10 +138,14 @@ impl Member {
             repairs: !opening.is_daemon,
             has_played,
             needs_all_news: opening.after.is_some(),
+            gap: None,
+            replays_gaps: false,
             shortcut_at: opening.after.is_none().then(Instant::now),
             far_snapshot: None,
             has_missed_shortcut: false,
-            source: Source::Searching(search(node.clone(), Start::Newest, has_played).boxed()),
+            source: Source::Searching(
+                search(node.clone(), Start::Newest, has_played, None).boxed(),
+            ),
             lookout: Lookout::default(),
             states: states_of(&node),
             goal: Ok(None),
@@ -166,7 +182,9 @@ impl Member {
         let mut stream = self.node.subscribe(place);
         // The engine goes to a snapshot by itself.
         stream.allow_gaps();
-        if !self.needs_all_news {
+        if self.replays_gaps {
+            stream.insist_on_past();
+        } else if !self.needs_all_news {
             stream.prefer_snapshots();
         }
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
@@ -274,7 +292,8 @@ impl Link for Member {
         };
         // A snapshot of the state that is being left must not be stored after the search has begun.
         let stored = OptionFuture::from(std::mem::take(&mut self.saver).storing);
-        let search = search(self.node.clone(), start, self.has_played);
+        let gap = self.gap.take().filter(|it| matches!(start, Start::AtLeast(end) if end == it.1));
+        let search = search(self.node.clone(), start, self.has_played, gap.map(|it| it.0));
         self.source =
             Source::Searching(stored.then(|_| OptionFuture::from(pause)).then(|_| search).boxed());
         (self.keeping, self.lookout) = (None, Lookout::default());
@@ -297,12 +316,17 @@ impl Link for Member {
                 Poll::Ready(Err(self.trouble.take().expect("it was just seen")))
             }
             Source::Stream(stream) => {
+                let before = stream.bookmark();
                 let delivery = pin!(Subscription::next(stream)).poll(cx);
                 delivery.map_ok(|delivery| {
+                    if let Delivery::Gap(Gap::Lost { through, .. }) = delivery {
+                        self.gap = Some((before, through));
+                    }
                     Input::Item(Item { delivery, time: stream.time(), place: stream.bookmark() })
                 })
             }
-            Source::Searching(search) => search.poll_unpin(cx).map_ok(|found| {
+            Source::Searching(search) => search.poll_unpin(cx).map_ok(|(found, replays_gaps)| {
+                self.replays_gaps |= replays_gaps;
                 let place = found.as_ref().map(Snapshot::bookmark).unwrap_or_default();
                 Input::Origin(place, found.map(|it| it.bytes))
             }),
@@ -313,7 +337,7 @@ impl Link for Member {
                 (self.states, *lock(&self.shared.node)) =
                     (states_of(&self.node), self.node.clone());
                 self.source =
-                    Source::Searching(search(self.node.clone(), Start::Newest, true).boxed());
+                    Source::Searching(search(self.node.clone(), Start::Newest, true, None).boxed());
                 self.shared.news.notify();
                 return self.read();
             }

@@ -1,6 +1,7 @@
 //! A game on a member. Its engine has a thread of its own, so neither the screen nor a vote waits for a rule.
 
 mod activation;
+mod crossing;
 mod link;
 mod lookout;
 mod onlooker;

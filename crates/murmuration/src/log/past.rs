@@ -18,7 +18,7 @@ use self::loans::Loans;
 use super::segment::Segment;
 use super::{Files, Log, LogStats};
 use crate::stream::feed::{Cursor, Deliveries};
-use crate::{Delivery, LogError, Options};
+use crate::{Bookmark, Delivery, LogError, Options};
 
 /// It gets what the first log's later rounds leave of the retention, and at least this part.
 const LEAST_SHARE: u64 = 4;
@@ -44,6 +44,12 @@ pub(crate) enum Asker {
     Reader,
     /// A reader whose place has a checksum, and which has therefore read this world before.
     Resumer,
+}
+
+impl Asker {
+    pub fn at(place: Bookmark) -> Self {
+        if place.checksum.is_some() { Self::Resumer } else { Self::Reader }
+    }
 }
 
 pub(crate) struct Past {

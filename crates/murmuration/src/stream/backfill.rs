@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::log::{Asker, Search};
 use crate::node::State;
 use crate::stream::feed::{Cursor, Deliveries};
-use crate::{Bookmark, Delivery, Gap, LogStats, Position, Stopped, lock};
+use crate::{Delivery, Gap, LogStats, Position, Stopped, lock};
 
 /// Unless a reader waits or the peer is an archive, the game first has the line to itself for this long.
 const GRACE: Duration = Duration::from_secs(5);
@@ -31,7 +31,7 @@ impl State {
     /// while that is under way. The reader has waited `since` some time.
     pub async fn whole_deliveries(
         &self,
-        (cursor, place): (Cursor, Bookmark),
+        (cursor, asker): (Cursor, Asker),
         since: Instant,
     ) -> Result<Option<Deliveries>, Stopped> {
         let mut batch = self.deliveries(cursor).await?;
@@ -44,7 +44,6 @@ impl State {
             batch.truncate(gap.map_or(usize::MAX, |it| it.0));
             return Ok(Some(batch));
         };
-        let asker = if place.checksum.is_some() { Asker::Resumer } else { Asker::Reader };
         // A search may fill the gap between these calls, and retention may open one.
         let mut wanted = self.disk.wanted(asker).await;
         let batch = self.disk.past((asker, cursor), through).await?;

@@ -2,6 +2,7 @@
 
 use murmuration_core::{Offer, Recovered};
 
+use crate::log::Asker;
 use crate::node::State;
 use crate::stream::bookmark::{
     checksum_of_checkpoint, checksum_of_gap, checksum_of_prefix, checksum_of_snapshot,
@@ -132,7 +133,8 @@ impl State {
     async fn is_lost_after(&self, place: Bookmark) -> Result<bool, Stopped> {
         // A stream judges its place again once what follows has been fetched.
         let cursor = Cursor { position: place.position, late_reports: usize::MAX };
-        let next = self.whole_deliveries((cursor, place), tokio::time::Instant::now()).await?;
+        let next =
+            self.whole_deliveries((cursor, Asker::at(place)), tokio::time::Instant::now()).await?;
         Ok(next.is_none_or(|it| matches!(it.front(), Some((Delivery::Gap(Gap::Lost { .. }), ..)))))
     }
 }

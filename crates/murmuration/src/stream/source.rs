@@ -7,6 +7,7 @@ use murmuration_core::Histories;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::log::Asker;
 use crate::node::State;
 use crate::stream::clock::Clock;
 use crate::stream::feed::{Cursor, Deliveries, Feed};
@@ -31,12 +32,15 @@ pub(crate) struct Source {
     pub is_showdown: bool,
     /// It takes what the peer has skipped as lost, and does not wait until that is fetched.
     pub skips_past: bool,
+    /// It has no use for a gap at its beginning, since nobody has a snapshot.
+    pub insists_on_past: bool,
 }
 
 impl Source {
     pub fn new(state: &Arc<State>) -> Self {
         let (feed, clock) = (state.feed.subscribe(), state.clock.subscribe());
-        Self { state: state.clone(), feed, clock, is_showdown: false, skips_past: false }
+        let (is_showdown, skips_past, insists_on_past) = Default::default();
+        Self { state: state.clone(), feed, clock, is_showdown, skips_past, insists_on_past }
     }
 
     pub fn for_a_showdown(self) -> Self {
@@ -109,7 +113,8 @@ impl Source {
         if self.skips_past {
             return self.state.deliveries(cursor).await.map(Some);
         }
-        let batch = self.state.whole_deliveries((cursor, place), since).await?;
+        let asker = if self.insists_on_past { Asker::Resumer } else { Asker::at(place) };
+        let batch = self.state.whole_deliveries((cursor, asker), since).await?;
         if batch.is_none() {
             self.state.ask_for_past();
         }

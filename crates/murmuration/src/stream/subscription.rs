@@ -124,6 +124,12 @@ impl Subscription {
         self.source.skips_past = true;
     }
 
+    /// Has it wait even for what precedes the start that its peer was given, as a reader that resumes does.
+    #[doc(hidden)]
+    pub fn insist_on_past(&mut self) {
+        self.source.insists_on_past = true;
+    }
+
     /// The world's time at the last event, join, leave or wake-up that was handed out: the length of the
     /// rounds before it, in whole milliseconds. It is zero until there has been one.
     pub fn time(&self) -> Duration {
