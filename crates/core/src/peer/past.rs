@@ -39,8 +39,9 @@ impl Peer {
     }
 
     /// Says whether those are fetched beside a snapshot, and not only after it. Their holders may drop them meanwhile.
+    /// It then also asks up to 256 more members before it gives any up.
     pub fn hurry_past(&mut self, is_urgent: bool) {
-        self.backfill.is_urgent = is_urgent;
+        (self.backfill.is_urgent, self.later_backfill.is_urgent) = (is_urgent, is_urgent);
     }
 
     /// The next stretch of those that anyone retains: a checkpoint, and the blocks up to the next one, perhaps without

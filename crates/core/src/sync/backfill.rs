@@ -16,6 +16,7 @@ use crate::net::Net;
 use crate::net::links::unrouted;
 use crate::net::neighbours;
 use crate::store::record::{Checkpoint, Record};
+use crate::sync::canvass::{Canvass, MAX_ASKED};
 use crate::sync::checkpoint::Assembly;
 use crate::sync::fetch::{Fetcher, Source};
 use crate::sync::rounds::Rounds;
@@ -49,7 +50,8 @@ pub(crate) struct Skipped {
 pub(crate) struct Backfill {
     /// It is patient even where it had no choice.
     pub insists: bool,
-    /// It does not wait for a snapshot that is being fetched.
+    /// A reader or an archive wants it. So it does not wait for a snapshot that is being fetched, and asks all members
+    /// before it gives anything up.
     pub is_urgent: bool,
     /// It looks for what was given up before, so it tries silent peers only once.
     is_repeated: bool,
@@ -57,6 +59,8 @@ pub(crate) struct Backfill {
     wanted: Option<Range<Position>>,
     job: Option<Box<Job>>,
     done: Option<Vec<Record>>,
+    /// The last member that it has canvassed. The next search goes on from there.
+    canvassed: Option<PeerId>,
 }
 
 struct Job {
@@ -74,6 +78,12 @@ struct Job {
     awaited_leads: (BTreeSet<PeerId>, Time),
     stage: Stage,
     fetcher: Fetcher,
+    /// The members that have said that they have some of what it wants.
+    holders: Vec<Contact>,
+    /// Whether it is to ask the other members before it next passes over a stretch.
+    may_canvass: bool,
+    /// It has done so since it last got one.
+    has_canvassed: bool,
     /// Chooses the strangers.
     seed: u64,
     /// The only server, after some have sent rounds of another history.
@@ -91,6 +101,8 @@ struct Job {
 
 enum Stage {
     Choosing,
+    /// No source has the first stretch, so it asks the other members.
+    Canvassing(Option<Canvass>),
     /// It fetches the end of the first stretch or a later checkpoint, for its list.
     Listing(Assembly),
     /// It fetches the start of the stretch with this index.
@@ -159,6 +171,9 @@ impl Backfill {
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         let Some(job) = &mut self.job else { return };
         job.fetcher.on_message(net, from, message);
+        if let Stage::Canvassing(Some(canvass)) = &mut job.stage {
+            canvass.on_message(from, message);
+        }
         let named = match message {
             Message::Chunk(it) if matches!(it.object, Object::NextCheckpoint(_)) => {
                 unpack(&it.bytes).ok().map(|it: CheckpointId| it.round)
@@ -191,6 +206,9 @@ impl Backfill {
                 awaited_leads: (BTreeSet::new(), cx.net.now),
                 stage: Stage::Choosing,
                 fetcher: Fetcher::for_past(),
+                holders: Vec::new(),
+                may_canvass: false,
+                has_canvassed: false,
                 seed: cx.net.rng.u64(..),
                 solo: None,
                 paused_until: cx.net.now,
@@ -207,6 +225,11 @@ impl Backfill {
         job.in_vain += passed.min(PAUSE);
         if cx.net.now >= job.paused_until {
             let expected = job.enlist(cx, own, named);
+            let sources = job.fetcher.sources().count();
+            job.may_canvass = self.is_urgent && !job.has_canvassed && own.members() > sources + 1;
+            if matches!(job.stage, Stage::Canvassing(None)) {
+                self.canvassed = job.begin_canvass(own, cx.me, self.canvassed.unwrap_or(cx.me));
+            }
             self.done = job.advance(cx, wanted, &expected);
         }
         cx.tick_soon();
@@ -245,6 +268,7 @@ impl Job {
             .map(|(it, is_lasting)| (it, false, is_lasting || own.roster.find(it.id).is_some()));
         let contact = |id| own.roster.find(id).map_or(unrouted(id), |(_, it)| it.contact);
         let holder = self.holder.map(|it| (contact(it), false, true));
+        let holder = holder.into_iter().chain(self.holders.iter().map(|&it| (it, true, true)));
         let (mut sources, mut expected) = (Vec::<Source>::new(), Vec::new());
         for (contact, is_heard, is_expected) in
             links.chain(named).chain(holder).chain(strangers.map(|it| (it, false, false)))
@@ -287,6 +311,12 @@ impl Job {
                 };
                 return None;
             }
+            Stage::Canvassing(canvass) => {
+                let holders = canvass.as_mut()?.advance(&mut cx.net)?;
+                (self.holders, self.has_canvassed) = (holders, true);
+                (self.retained, self.stage) = (0, Stage::Choosing);
+                return None;
+            }
             Stage::Probing(index @ 1.., it) if it.has_outline() => {
                 (self.retained, self.stage) = (*index, Stage::Choosing);
                 return None;
@@ -314,6 +344,20 @@ impl Job {
         self.fetcher.hedge(&mut cx.net);
         needed.into_iter().for_each(|round| self.on_unserved(cx.net.now, round, expected));
         None
+    }
+
+    /// Chooses the members to ask, by their keys from one on. Returns the last.
+    fn begin_canvass(&mut self, own: &Ledger, me: PeerId, from: PeerId) -> Option<PeerId> {
+        let earlier =
+            own.roster.members_from(PeerId([0; 32])).take_while(|it| it.contact.id < from);
+        let members = own.roster.members_from(from).chain(earlier).map(|it| it.contact);
+        let is_new =
+            |it: &Contact| it.id != me && self.fetcher.sources().all(|own| own.id != it.id);
+        let asked = Vec::from_iter(members.filter(is_new).take(MAX_ASKED));
+        let starts = self.stretches[0][0].round..=self.stretches[self.stretches.len() - 1][0].round;
+        let last_asked = asked.last().map(|it| it.id);
+        self.stage = Stage::Canvassing(Some(Canvass::new(starts, asked)));
+        last_asked
     }
 
     fn ask_for_leads(&mut self, net: &mut Net, after: Round) {
@@ -379,6 +423,7 @@ impl Job {
             let (records, tip) = (std::mem::take(records), tip.clone());
             self.stretches.pop_front();
             (self.retained, self.solo, self.fetcher.failures) = (0, None, 0);
+            self.has_canvassed = false;
             self.fetcher.cancel(|_| true);
             self.fetcher.forget_what_they_lack();
             self.stage = match self.stretches.front() {
@@ -418,6 +463,9 @@ impl Job {
         if has_asked && now < *until && expected.iter().any(|it| silent.contains(it)) {
             return;
         }
+        if self.may_canvass {
+            return self.stage = Stage::Canvassing(None);
+        }
         let gone = match std::mem::replace(&mut self.stage, Stage::Choosing) {
             Stage::Listing(it) => {
                 let lead = self.leads.values().flatten().filter(|&&lead| lead > it.id.round).min();
@@ -439,7 +487,7 @@ impl Job {
                 }
                 named.unwrap_or(index + 1)
             }
-            Stage::Choosing | Stage::Replaying(_) => 1,
+            Stage::Choosing | Stage::Canvassing(_) | Stage::Replaying(_) => 1,
         };
         self.stretches.drain(..gone);
         self.may_be_thinned = false;

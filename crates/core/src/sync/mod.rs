@@ -8,8 +8,9 @@
 //! - [`rule`] says what it believes. For a skip, [`witnesses`] asks for the word that [`trust`] counts, and
 //!   [`advisers`] chooses among the checkpoints that [`descents`] proves. [`vetting`] applies it to a replay.
 //!   [`audit`] has lasting contacts that were silent check the result later. [`fellows`] keeps newcomers from waiting for each other.
-//! - A peer that is far behind leaps to a recent checkpoint, and [`backfill`] then fetches what lies between.
+//! - A peer that is far behind leaps to a recent checkpoint, and [`backfill`] then fetches what lies between. [`canvass`] finds who has that.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed. [`comparison`] acts where it seals none.
+//!   [`heirs`] asks whether anyone but a leaver has it.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
 mod advisers;
@@ -17,6 +18,7 @@ mod audit;
 pub(crate) mod backfill;
 pub(crate) mod blobs;
 pub(crate) mod bootstrap;
+mod canvass;
 pub(crate) mod catchup;
 mod checkpoint;
 pub(crate) mod comparison;

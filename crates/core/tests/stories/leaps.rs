@@ -5,7 +5,7 @@ use murmuration_core::{CheckpointId, Event, Gap, KeyFate, Phase, Position, Post,
 
 use crate::old_tickets::issue_ticket;
 use crate::snapshots::snapshot;
-use crate::village::Village;
+use crate::village::{Village, identity};
 
 const NEWCOMER: usize = 4;
 
@@ -343,4 +343,34 @@ fn two_searches_at_once_both_get_their_stretches_from_one_holder() {
         village.run(0.1);
     }
     panic!("they are stuck at {reached:?}");
+}
+
+#[test]
+fn a_reader_gets_history_that_only_one_member_of_many_has_although_that_is_no_link() {
+    let mut village = Village::on_strong_lines(100, 0, |_| {});
+    village.settle();
+    let newest = |it: &mut Village| it.with(0, |it, now| it.status(now).checkpoint.unwrap());
+    while newest(&mut village).position == Position(0) {
+        village.fill(10);
+    }
+    let end = newest(&mut village);
+    village.run(2.0);
+    let links = village.with(0, |it, now| it.status(now).links);
+    let is_stranger = |it: &usize| links.iter().all(|link| link.peer != identity(*it).id());
+    let strangers = Vec::from_iter((1..100).filter(is_stranger).take(3));
+    assert_eq!(strangers.len(), 3);
+    village.with(0, |peer, _| peer.hurry_past(true));
+    for holder in strangers.into_iter().map(Some).chain([None]) {
+        for (index, house) in village.houses.iter_mut().enumerate() {
+            house.retains_from = if Some(index) == holder { Round(0) } else { end.round };
+        }
+        // Servers forget what they have read.
+        village.run(1.0);
+        village.with(0, |peer, _| peer.seek_past_again(None));
+        let found = (0..300).find_map(|_| {
+            village.run(0.1);
+            village.with(0, |peer, _| peer.seek_past_again(Some(Position(0)..end.position)))
+        });
+        assert_eq!(found.expect("it is still searching").is_empty(), holder.is_none());
+    }
 }
