@@ -6,6 +6,7 @@ use std::time::Duration;
 use murmuration::{MAX_PAYLOAD_BYTES, Node, Position, Showdown};
 use murmuration_game::*;
 
+use crate::bank::Bank;
 use crate::support::*;
 
 fn sealed(node: &Node) -> u64 {
@@ -89,4 +90,46 @@ fn a_session_that_holds_its_news_has_the_log_kept_until_one_opens_that_does_not(
     drop(session);
     let _next: Player = Player::new(node);
     until_noted(false);
+}
+
+/// The host has no session, and the only player has quit. One newcomer leaps, and the other starts at its ticket.
+#[test]
+fn a_game_replays_what_its_peer_has_skipped_if_nobody_has_the_agreed_snapshot() {
+    let world = World::busy();
+    let options = |name| {
+        let mut options = world.options(name, None);
+        (options.retention_bytes, options.no_game) = (1 << 28, name == "ann");
+        options
+    };
+    let ann = Node::start(options("ann")).unwrap();
+    let join = |name, trust| {
+        let mut options = options(name);
+        (options.join, options.trust) = (vec![ann.status().contact.into()], trust);
+        Player::<Bank>::new(Node::start(options).unwrap())
+    };
+    let [mut bob, mut cat] = ["bob", "cat"].map(|it| join(it, None));
+    bob.pay([1, 2, 3]);
+    until!(bob, cat => bob.outcomes().len() == 3);
+    let mut far = None::<murmuration::CheckpointId>;
+    until!(bob, cat => {
+        let calls = Vec::from_iter((0..200).map(|_| ann.publish(vec![b'0'; 100])));
+        calls.into_iter().for_each(|it| _ = it.wait());
+        let status = ann.status();
+        far = far.or(status.checkpoint.filter(|it| it.position.0 > 12_000));
+        far.is_some_and(|it| sealed(&ann) > it.position.0)
+    });
+    let (end, round) = (ann.status().position, ann.status().round);
+    until!(bob, cat => bob.game.position() == end && ann.status().round > round + 200);
+    let hash = bob.game.view().hash();
+    [bob, cat].into_iter().for_each(Player::crash);
+
+    for (name, trust) in [("dan", None), ("eve", far)] {
+        let mut newcomer = join(name, trust);
+        until!(newcomer => newcomer.game.position() == end);
+        assert!(
+            newcomer.has_waited_for(Wait::Gap) && newcomer.game.view().hash() == hash,
+            "{name}"
+        );
+        newcomer.crash();
+    }
 }
