@@ -2,7 +2,8 @@
 //!
 //! A process that is to write puts a mark of its own in the file `.claim`. It reads that again before each change to the
 //! log and after each sync, and stops if another has taken its place. So a peer that was paused destroys nothing when it
-//! wakes. A newcomer whose locks may not have met the last writer's first watches the log, and yields if that grows.
+//! wakes, and the one write that it had begun goes to a file that its successor has replaced.
+//! A newcomer whose locks may not have met the last writer's first watches the log, and yields if that grows.
 
 use std::fs::{self, File};
 use std::io::{self, Read};

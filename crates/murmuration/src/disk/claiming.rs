@@ -42,16 +42,24 @@ impl Claim {
         // The last file may be another user's, or be linked into a backup.
         match if_present(fs::remove_file(&path)).and_then(|_| fs::write(&path, &mark)) {
             // A start must get far enough to trim the log.
-            Err(it) if matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                mark.clear()
-            }
+            Err(it) if is_full(&it) => mark.clear(),
             outcome => outcome.map_err(FileError::at(&path))?,
         }
         if !before.is_empty() {
             sleep(LAST_WRITE);
         }
+        for logs in [log.clone(), log.join("past")].into_iter().filter(|_| !has_ended) {
+            match if_present(Files::new(logs.clone()).renew_last()) {
+                Err(it) if is_full(&it) => {}
+                outcome => _ = outcome.map_err(FileError::at(&logs))?,
+            }
+        }
         Ok(Self { path, mark })
     }
+}
+
+fn is_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// A wrong clock or a failed call only changes which of two processes goes on.
@@ -108,17 +116,18 @@ mod tests {
         first.sync(1).unwrap();
     }
 
-    /// No call both reads the claim and writes.
     #[test]
-    #[should_panic(expected = "it has written to another's log")]
-    fn known_issue_a_machine_that_is_paused_just_before_a_write_still_makes_it() {
+    fn a_machine_that_is_paused_just_before_a_write_makes_it_to_no_log() {
         let (folder, first) = shared_folder();
         let mut second = None;
-        let outcome = first.change(1, |path| {
-            second = Some(crate::disk::data_dir::DataDir::open(folder.path()).unwrap());
-            fs::write(path, b"late")
+        let outcome = first.edit(1, |file| {
+            let taken = second.insert(crate::disk::data_dir::DataDir::open(folder.path()).unwrap());
+            taken.files().append(1, b", and on").unwrap();
+            std::io::Write::write_all(file, b"late")
         });
-        assert!(outcome.is_err(), "it has written to another's log");
+        assert!(outcome.is_err(), "it takes its write for done");
+        let log = fs::read(first.path(1)).unwrap();
+        assert_eq!(log, b"accepted, and on", "it has written to another's log");
     }
 
     #[test]
