@@ -266,10 +266,10 @@ fn a_service_starts_in_a_folder_that_root_has_founded_or_tried() {
     stop(world.start_with("state", service));
 }
 
-/// Only root can run it, so it asserts the fault where others would expect a panic.
+/// Only root can run it.
 #[test]
 #[cfg(target_os = "linux")]
-fn known_issue_a_run_as_root_leaves_files_of_its_own_in_a_services_folder() {
+fn the_service_takes_back_the_files_of_a_run_as_root() {
     use std::os::unix::fs::MetadataExt;
 
     const SERVICE: u32 = 61_234;
@@ -284,8 +284,15 @@ fn known_issue_a_run_as_root_leaves_files_of_its_own_in_a_services_folder() {
     let peer = world.start("state", "--trust-folder").live();
     eventually("it publishes", || (peer.publish(b"hello").status == 200).then_some(()));
     drop(peer);
-    let files = ["state", "state/log"].map(|it| fs::read_dir(world.path(it)).unwrap());
-    let mut files = files.into_iter().flatten().map(|it| it.unwrap().metadata().unwrap());
-    let is_shut = files.any(|it| it.uid() != SERVICE && it.mode() & 0o006 != 0o006);
-    assert!(is_shut, "the service can open root's files, so the known issue is cured");
+    let is_shut = || {
+        let files = ["state", "state/log"].map(|it| fs::read_dir(world.path(it)).unwrap());
+        files.into_iter().flatten().any(|it| it.unwrap().metadata().unwrap().uid() != SERVICE)
+    };
+    assert!(is_shut());
+    let unit = include_str!("../../../../deploy/murmuration.service");
+    let step = unit.lines().find_map(|it| it.strip_prefix("ExecStartPre=+")).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &step.replace("murmuration:", &SERVICE.to_string())]);
+    assert!(shell.env("STATE_DIRECTORY", world.path("state")).status().unwrap().success());
+    assert!(!is_shut(), "the service cannot open root's files");
 }
