@@ -5,6 +5,7 @@ mod cursor;
 mod directory;
 mod download;
 mod follower;
+mod holes;
 mod inbox;
 mod interface;
 mod keys;

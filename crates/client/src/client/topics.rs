@@ -11,6 +11,7 @@ use murmuration_chain::types::{CheckpointId, Malformed, Position, Round};
 use super::connections::Needs;
 use super::directory::Fault;
 use super::download::{Download, Fetched};
+use super::holes::Holes;
 use super::reader::{Hands, Reader};
 use super::sections::{Sampler, SealedSections, SectionFetch};
 use super::{Reading, Start};
@@ -55,11 +56,12 @@ pub(super) struct SomeTopics {
     sought: Round,
     course: u64,
     sampler: Sampler,
+    holes: Holes,
 }
 
 impl SomeTopics {
     pub fn new(topics: Topics, start: Start) -> Self {
-        let (resume, quiet_through, sought, course, sampler) = Default::default();
+        let (resume, quiet_through, sought, course, sampler, holes) = Default::default();
         Self {
             topics,
             start,
@@ -69,6 +71,7 @@ impl SomeTopics {
             sought,
             course,
             sampler,
+            holes,
         }
     }
 
@@ -264,7 +267,9 @@ impl Reader for SomeTopics {
         self.sampler.doubt();
     }
 
-    fn on_move(&mut self, _: &Standing) {}
+    fn on_move(&mut self, _: &Standing) {
+        self.holes.forget();
+    }
 
     fn choose(
         &mut self,
@@ -286,9 +291,8 @@ impl Reader for SomeTopics {
             self.enter(Stage::AwaitingHead);
             return Ok(());
         }
-        let choice = trust
-            .checkpoint_for(hands.cursor.place.position.max(self.quiet_through), standing.oldest);
-        let id = choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
+        let position = hands.cursor.place.position.max(self.quiet_through);
+        let id = self.holes.choose(trust, (position, standing.oldest), is_last_hope)?;
         self.enter(match hands.outbox.wants_checkpoint() {
             true => Stage::FetchingCheckpoint(id, Download::new(id.hash)),
             false => Stage::FetchingTip(id),
@@ -327,7 +331,10 @@ impl Reader for SomeTopics {
                 self.stage = Stage::Choosing;
                 let fits = tip.is_some_and(|it| it.end.position <= id.position);
                 if fits || !hands.trust.drop_checkpoint(id) {
-                    self.begin(hands, from, (id, tip.ok_or(Fault::Lacks)?))?;
+                    match tip {
+                        Some(tip) => self.begin(hands, from, (id, tip))?,
+                        None => self.holes.pass(round)?,
+                    }
                 }
                 return Ok(true);
             }
@@ -344,7 +351,7 @@ impl Reader for SomeTopics {
                     }
                     Fetched::Nothing(blame) => {
                         self.stage = Stage::Choosing;
-                        blame?;
+                        blame.or_else(|_| self.holes.pass(round))?;
                     }
                 }
                 return Ok(true);
@@ -363,8 +370,11 @@ impl Reader for SomeTopics {
             (Reply::Object(Object::Snapshot(offer, part), bytes), Stage::Following(_)) => {
                 return Ok(self.sampler.take(&self.topics, (offer, part, bytes))?);
             }
-            (Reply::Object(Object::Snapshot(..), None), Stage::FetchingSnapshot(..))
-            | (Reply::Lacks(_), Stage::Following(_)) => {
+            (Reply::Lacks(round), Stage::Following(_)) => {
+                self.stage = Stage::Choosing;
+                self.holes.pass(Round(round.0.saturating_sub(1)))?;
+            }
+            (Reply::Object(Object::Snapshot(..), None), Stage::FetchingSnapshot(..)) => {
                 self.stage = Stage::Choosing;
                 return Err(Fault::Lacks.into());
             }

@@ -11,6 +11,7 @@ use super::cursor::{Cursor, checksums_of};
 use super::directory::Fault;
 use super::download::{Download, Fetched};
 use super::follower::Follower;
+use super::holes::Holes;
 use super::reader::{Hands, Reader};
 use super::trust::Trust;
 use super::{Ended, Reading, Start};
@@ -51,6 +52,7 @@ pub(super) struct Whole {
     follower: Option<Follower>,
     /// The serving gateway lacks the follower's next round.
     is_stranded: bool,
+    holes: Holes,
     awaited: Option<Awaited>,
     /// What has come of a sealed snapshot. It outlasts a fresh start.
     download: Option<(Offer, Pieces)>,
@@ -76,6 +78,7 @@ impl Whole {
             shared,
             follower,
             is_stranded,
+            holes: Holes::default(),
             awaited,
             download,
             is_preparing,
@@ -120,6 +123,7 @@ impl Whole {
             Some(awaited) => awaited.first = cursor.place,
             None => self.start = Start::After(cursor.place),
         }
+        self.holes.forget();
         self.follower = Some(Follower::new(ledger, self.shared.clone()));
         (self.stage, self.course) = (Stage::Following, self.course + 1);
         Ok(())
@@ -214,7 +218,9 @@ impl Reader for Whole {
 
     fn restart(&mut self, start: Start) {
         let download = self.download.take().filter(|_| matches!(start, Start::Snapshot(_)));
-        *self = Self { course: self.course, download, ..Self::new(start, self.shared.clone()) };
+        let holes = std::mem::take(&mut self.holes);
+        *self =
+            Self { course: self.course, download, holes, ..Self::new(start, self.shared.clone()) };
     }
 
     fn needs(&self) -> Needs {
@@ -244,6 +250,7 @@ impl Reader for Whole {
     }
 
     fn on_move(&mut self, standing: &Standing) {
+        self.holes.forget();
         if self
             .awaited
             .as_ref()
@@ -286,7 +293,7 @@ impl Reader for Whole {
         {
             (self.stage, self.course) = (Stage::Following, self.course + 1);
         } else {
-            let id = best.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
+            let id = self.holes.choose(trust, (target, least), is_last_hope)?;
             self.stage = Stage::Fetching(id, Download::new(id.hash));
         }
         Ok(())
@@ -317,7 +324,7 @@ impl Reader for Whole {
                     Fetched::All(ledger) => self.begin(hands, *ledger)?,
                     Fetched::Nothing(blame) => {
                         self.stage = Stage::Choosing;
-                        blame?;
+                        blame.or_else(|_| self.holes.pass(round))?;
                     }
                 }
                 Ok(true)

@@ -261,10 +261,8 @@ fn a_client_takes_the_snapshot_of_either_gateway_and_is_only_delayed_by_a_false_
     }
 }
 
-/// A gateway names only its oldest checkpoint, so the client asks for one in the hole again and again (journal 8702).
 #[test]
-#[should_panic(expected = "it never gets across the hole")]
-fn known_issue_a_client_gets_no_gap_at_a_hole_in_the_middle_of_its_gateways_log() {
+fn a_client_gets_a_gap_at_a_hole_in_the_middle_of_its_gateways_log() {
     let gets_across = |keeps_old_rounds: bool| {
         let mut town = Town::of(1);
         let [first, _, last] = [(); 3].map(|()| {
@@ -285,4 +283,26 @@ fn known_issue_a_client_gets_no_gap_at_a_hole_in_the_middle_of_its_gateways_log(
     };
     assert!(gets_across(false));
     assert!(gets_across(true), "it never gets across the hole");
+}
+
+#[test]
+fn so_does_a_client_of_topics() {
+    let mut town = Town::of(1);
+    let [first, _, last] = [(); 3].map(|()| {
+        town.chatter(20.0, 8000);
+        town.run(8.0);
+        town.houses[0].peer.status(town.now).checkpoint.unwrap().round
+    });
+    town.houses[0].hole = first - 10..last;
+    let player = town.join_for_ore(Start::After(Default::default()));
+    town.players[player].client.allow_gaps();
+    town.run(120.0);
+    town.chatter(5.0, 10);
+    town.run(5.0);
+    let is_ore = |it: &&murmuration_chain::types::Event| {
+        it.topic.as_ref().is_some_and(|it| it.as_str() == "ore")
+    };
+    let player = &town.players[player];
+    assert_eq!(player.gaps().len(), 1);
+    assert_eq!(player.events().last(), town.houses[0].events.iter().rfind(is_ore));
 }
