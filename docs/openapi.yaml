@@ -855,6 +855,21 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
 
+  /v1/modules/{hash}:
+    post:
+      operationId: fetchModule
+      summary: Have the peer fetch and keep a module that it has skipped, as `game replay` does
+      parameters:
+        - { name: hash, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{64}$" } }
+      responses:
+        "204":
+          description: The peer has it.
+        "400": { description: "`bad_request`: that is no hash.", content: *error }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { description: "`not_found`: no peer has sent it in 30 s.", content: *error }
+        "503": { description: The peer has stopped., content: *error }
+
   /v1/suspend:
     post:
       operationId: suspend

@@ -240,6 +240,12 @@ impl Client {
         self.send(self.request(Method::POST, "/v1/roots"), body.into()).await.map(drop)
     }
 
+    /// Has the peer fetch and keep a module, unless it has that.
+    pub async fn fetch_module(&self, hash: [u8; 32]) -> Result<(), ClientError> {
+        let request = self.request(Method::POST, &format!("/v1/modules/{}", hex::encode(hash)));
+        self.send(request, Bytes::new()).await.map(drop)
+    }
+
     /// Asks every member how far its history goes.
     pub async fn call_roll(&self) -> Result<Roll, ClientError> {
         self.call_roll_without(&[]).await

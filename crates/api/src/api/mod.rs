@@ -11,6 +11,7 @@ mod line;
 mod members;
 mod memory;
 mod metrics;
+mod modules;
 mod monitor;
 mod owner;
 mod page;
@@ -170,6 +171,7 @@ impl Api {
             .route("/v1/news", get(rules::news))
             .route("/v1/commitments", post(rules::commit))
             .route("/v1/activations", post(rules::activate))
+            .route("/v1/modules/{hash}", post(modules::fetch))
             .route("/v1/players", get(game::players))
             .route("/v1/members", get(members::list))
             .route("/v1/voters", get(members::voters).post(owner::name_voters))

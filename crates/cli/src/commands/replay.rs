@@ -2,7 +2,7 @@
 //!
 //! The events come through the running peer's API, since only that peer can tell which of them stand.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -137,7 +137,7 @@ impl Replay {
     ) -> anyhow::Result<(murmuration_game::Replay, Stream)> {
         loop {
             let data = self.data.clone();
-            let modules = move |id: ModuleId| murmuration::stored_module(&data, id.0).ok()?;
+            let modules = move |id| module(&data, id);
             let mut replay = murmuration_game::Replay::new(
                 Module::load,
                 world,
@@ -168,6 +168,18 @@ impl Replay {
             }
         }
     }
+}
+
+/// A module from the peer's disk. The peer fetches one that it has skipped, or has yet to get.
+fn module(data: &Path, id: ModuleId) -> Option<Bytes> {
+    let stored = || murmuration::stored_module(data, id.0).ok()?;
+    let fetch = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        runtime.block_on(async { Client::open(data, None).ok()?.fetch_module(id.0).await.ok() })
+    };
+    // The rules cannot wait for this thread's runtime, within which they run.
+    stored()
+        .or_else(|| std::thread::scope(|it| it.spawn(fetch).join().ok()?).and_then(|()| stored()))
 }
 
 /// Waits until the peer's own game has caught up, since only that knows of every rescue.

@@ -378,10 +378,8 @@ fn a_game_does_not_wait_for_a_lost_snapshot_if_its_peer_has_every_event() {
     assert!(goes_on, "it waits for a snapshot that nobody has");
 }
 
-/// A peer that began at a later snapshot is in the same state (journal 8702).
 #[test]
-#[should_panic(expected = "the replay does not have the module fetched")]
-fn known_issue_a_replay_fails_for_a_module_that_its_peer_lacks_and_the_host_has() {
+fn a_replay_has_its_peer_fetch_a_module_that_it_lacks() {
     let world = World::new();
     [("first", 1), ("second", 2), ("third", 3)]
         .iter()
@@ -401,10 +399,7 @@ fn known_issue_a_replay_fails_for_a_module_that_its_peer_lacks_and_the_host_has(
     world.lose_module("guest", "second");
 
     let _guest = world.guest("guest", "host").playing();
-    if let Err(error) = world.run("game replay --data guest --through 3", b"") {
-        assert!(error.contains("is not at hand"), "{error}");
-        panic!("the replay does not have the module fetched");
-    }
+    world.succeeds("game replay --data guest --through 3");
 }
 
 #[test]
