@@ -139,7 +139,7 @@ pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::contact::NamedContact;
 pub use world::new_roots::NewRoots;
-pub use world::owner::describe_recovery;
+pub use world::owner::{describe_recovery, lacks_named_voters};
 pub use world::settings::{WorldSettings, parse_voters};
 pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};

@@ -4,12 +4,13 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
 use murmuration::{
     Date, MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
+    lacks_named_voters,
 };
 use murmuration_cli::{Client, ClientError, Problem, RollReport};
 use serde_json::json;
@@ -17,6 +18,8 @@ use serde_json::json;
 use super::{Output, Peer};
 
 const DAY_S: u64 = 24 * 3600;
+/// A peer is live within a few rounds of its recovery.
+const GOING_LIVE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub(super) struct Owner {
@@ -150,7 +153,12 @@ impl Recover {
             roll = again;
         }
         client.enact(&key.recover(&world, &roll)).await?;
-        let text = format!("Recovered after position {}.", roll.position);
+        let mut text = format!("Recovered after position {}.", roll.position);
+        let failed = "the world is recovered, but no named voter is left to make its game's random numbers; \
+                      name one with `murmuration world set --voters`";
+        if name_voter_if_none_is_left(&client, (&world, &key), &roll).await.context(failed)? {
+            text += " No named voter was left, so this peer is now the only one.";
+        }
         Ok(output.print(&json!({ "recovered_after": roll.position.0 }), text)?)
     }
 
@@ -161,4 +169,22 @@ impl Recover {
         ensure!(state != Phase::Live, "this peer is live; only a world that is holding needs this");
         Ok(roll)
     }
+}
+
+/// Only named voters make a game's random numbers. Returns whether the recovered peer had to be named.
+async fn name_voter_if_none_is_left(
+    client: &Client,
+    (world, key): (&World, &OwnerKey),
+    roll: &Roll,
+) -> anyhow::Result<bool> {
+    let voters = async || anyhow::Ok(murmuration::Voters::try_from(client.voters().await?)?);
+    if client.status().await?.game.is_none() || !lacks_named_voters(roll, &voters().await?.named) {
+        return Ok(false);
+    }
+    let began = Instant::now();
+    while client.status().await?.state != Phase::Live && began.elapsed() < GOING_LIVE {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    client.enact(&key.name_voters(world, &voters().await?, &[roll.caller])).await?;
+    Ok(true)
 }

@@ -423,10 +423,8 @@ fn a_host_with_an_account_plays_on_once_it_has_renewed_its_certificate() {
     assert!(plays_with(29), "the renewal has stopped its game");
 }
 
-/// Only named voters deal, and a recovery leaves the names as they were (journal 8702).
 #[test]
-#[should_panic(expected = "the draw never gets its numbers")]
-fn known_issue_no_draw_happens_after_a_recovery_that_leaves_every_named_voter_out() {
+fn draws_go_on_after_a_recovery_that_leaves_every_named_voter_out() {
     let world = World::new();
     let draws = "toil(ctx) { ctx.draw('count'); } spin() {";
     world.build("market", &MARKET.replace("toil() {", draws));

@@ -10,7 +10,7 @@ use murmuration_core::{
 use crate::date::today;
 use crate::net::shared::{SharedFounding, SharedGate};
 use crate::order::{Done, Order, OwnerTask};
-use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
+use crate::{CommandError, Naming, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -108,6 +108,13 @@ pub fn describe_recovery(roll: &Roll) -> String {
     lines.join("\n")
 }
 
+/// Whether a recovery after this roll call leaves out every one of the `named` voters.
+#[doc(hidden)]
+pub fn lacks_named_voters(roll: &Roll, named: &[PeerId]) -> bool {
+    let mut present = roll.survivors.iter().map(|it| it.id).chain([roll.caller]);
+    !named.is_empty() && !present.any(|it| named.contains(&it))
+}
+
 impl Node {
     /// Bans a key from the world, until the owner certifies it anew.
     pub fn ban(&self, owner: &OwnerKey, player: PeerId) -> Pending<Result<(), CommandError>> {
@@ -144,8 +151,35 @@ impl Node {
     /// Goes on without the members that were missing from this peer's `roll`. The peer first calls the roll again, and
     /// refuses if the world has moved, one of the missing is back, or a peer that answers has a longer history.
     /// **It can lose accepted events**: first show [`describe_recovery`].
+    ///
+    /// Only named voters make a game's random numbers. If a world with a module is left with none, this peer is named.
     pub fn recover(&self, owner: &OwnerKey, roll: &Roll) -> Pending<Result<(), CommandError>> {
-        self.enact(owner.recover(&self.state.world_file.world, roll))
+        let recovered = self.enact(owner.recover(self.world(), roll));
+        if !self.state.module_signs.are_found() {
+            return recovered;
+        }
+        let (reply, answer) = Pending::new(Err(self.unanswered()));
+        let (node, owner, roll) = (self.clone(), owner.identity(), roll.clone());
+        let outcome = async move {
+            recovered.await?;
+            if lacks_named_voters(&roll, &lock(&node.state.peer).voters().named) {
+                let named = async {
+                    node.live().await?;
+                    let present = lock(&node.state.peer).voters();
+                    let naming = Naming::sign(node.world(), &owner, &present, &[roll.caller]);
+                    node.enact(OwnerCommand::Name(naming)).await
+                };
+                let named = tokio::time::timeout(COMMAND_TIMEOUT, named).await;
+                if !matches!(named, Ok(Ok(()))) {
+                    tracing::warn!(
+                        "no named voter is left, so no draw happens until the owner names one"
+                    );
+                }
+            }
+            Ok(())
+        };
+        self.state.runtime.spawn(async move { drop(reply.send(outcome.await)) });
+        answer
     }
 
     /// Puts an owner's command into effect, and answers once this peer's history holds it.
