@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::net::neighbours;
+use crate::params::NEIGHBOURS;
 use crate::types::{BlobOffer, Hash, PeerId};
 use crate::wire::{Frame, Message};
 
@@ -56,8 +57,14 @@ impl Offers {
             Self::pass_on(cx, offer);
             Own { hash: offer.hash, seed: cx.net.rng.u64(..), holders: BTreeSet::new() }
         });
-        let sample = neighbours::sample_of_voters(ledger, cx.me, *seed);
-        let (have, lack): (Vec<_>, Vec<_>) = sample.partition(|it| holders.contains(&it.id));
+        let others = ledger.roster.voters().map(|it| it.1.contact).filter(|it| it.id != cx.me);
+        let mut sample = Vec::from_iter(others.take(NEIGHBOURS + 1));
+        // Draws can miss one of a few.
+        if sample.len() > NEIGHBOURS {
+            sample = neighbours::sample_of_voters(ledger, cx.me, *seed).collect();
+        }
+        let (have, lack): (Vec<_>, Vec<_>) =
+            sample.into_iter().partition(|it| holders.contains(&it.id));
         lack.iter().for_each(|&it| cx.net.ask(it, Message::OfferBlob(Box::new(offer))));
         let is_spread = have.len() + usize::from(neighbours::votes(ledger, cx.me)) > lack.len();
         self.own.take_if(|_| is_spread);

@@ -236,3 +236,13 @@ fn the_owners_offer_reaches_a_whole_town_and_nobody_elses_reaches_anyone() {
     town.cut_power(0);
     town.await_blob(1..100, &blob);
 }
+
+#[test]
+fn a_spread_among_two_is_never_confirmed_without_the_other() {
+    let mut village = Village::of(2);
+    village.isolate(&[0]);
+    for number in 0..200 {
+        let offer = BlobOffer::sign(&village.world, &identity(255), [number; 32]);
+        assert!(!village.with(0, |peer, now| peer.spread_blob(now, offer)), "{number}");
+    }
+}
