@@ -32,6 +32,7 @@ pub(super) const TOTALS: &[Total] = &[
     ("dropped_over_limit", "Input dropped because a limit was passed.", |c, _| c.dropped_over_limit),
     ("duplicate_bytes", "Bytes of events that arrived more than once.", |c, _| c.duplicate_bytes),
     ("late_events", "Events dropped because their place had passed.", |c, _| c.late_events),
+    ("unjudged_parcels", "Batches that came late, or again, and could not be looked up.", |c, _| c.unjudged_parcels),
     ("restamped_events", "Own events stamped again after missing a round.", |c, _| c.restamped_events),
     ("contested_rounds", "Rounds that took more than one attempt.", |c, _| c.contested_rounds),
     ("fast_rounds", "Rounds that one vote sealed.", |c, _| c.fast_rounds),

@@ -217,6 +217,8 @@ pub struct Counters {
     pub duplicate_bytes: u64,
     /// Events dropped because their place had passed.
     pub late_events: u64,
+    /// Signed batches that came after their rounds, and that it could not tell from copies or forgeries.
+    pub unjudged_parcels: u64,
     /// Events that this peer stamped again because they missed their round.
     pub restamped_events: u64,
     /// Rounds that took more than one attempt to agree on.

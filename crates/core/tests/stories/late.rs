@@ -279,3 +279,29 @@ fn an_event_that_came_in_time_is_delivered_or_reported_whichever_repeats_are_los
         );
     }
 }
+
+#[test]
+fn each_late_parcel_of_a_flood_is_reported_or_counted_as_unjudged() {
+    let mut village = Village::of(3);
+    let (round, slot) = (
+        round_under_way(&mut village, HOST),
+        village.with(HOST, |it, _| it.slot_of(identity(BOB).id())),
+    );
+    village.run(20.0);
+    let mut items = Vec::new();
+    Item::Event(b"late", None).write(&mut items);
+    for index in 0..100 {
+        let header = Header {
+            round,
+            name: ParcelId { slot: slot.unwrap(), index },
+            sequence: 0,
+            fraction: 0,
+        };
+        let parcel = Parcel::sign(&village.world.id(), &identity(BOB), header, &items);
+        tell(&mut village, BOB, HOST, &Frame::Message(Message::Submit((0, 1), parcel.bytes)));
+    }
+    village.run(5.0);
+    let unjudged = village.with(HOST, |it, now| it.status(now).counters.unjudged_parcels);
+    assert!(unjudged > 0);
+    assert_eq!(late_events(&village, HOST) + unjudged, 100);
+}

@@ -168,11 +168,12 @@ impl Spread {
         let Stragglers { waiting, judged, has_read_early, .. } = &mut self.late.stragglers;
         let has_room =
             waiting.get(&from).map_or(waiting.len() < MAX_SENDERS, |it| it.len() < MAX_WAITING);
-        if has_room
-            && header.name.is_ordinary()
-            && cx.rate_limits.stragglers.covers(cx.net.now, from, READ_COST)
-            && !judged.contains(blake3::hash(bytes).as_bytes())
-        {
+        if !header.name.is_ordinary() {
+            return;
+        }
+        if !(has_room && cx.rate_limits.stragglers.covers(cx.net.now, from, READ_COST)) {
+            cx.net.counters.unjudged_parcels += 1;
+        } else if !judged.contains(blake3::hash(bytes).as_bytes()) {
             waiting.entry(from).or_default().push((header, Bytes::copy_from_slice(bytes)));
             // A leaver may be gone before the next review.
             if !std::mem::replace(has_read_early, true) {
@@ -198,7 +199,7 @@ impl Spread {
     /// the sender whose turn it is has its parcels checked, so that many keys cannot add up their work.
     pub fn judge_stragglers(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         replica: &Replica,
         ticket: Ticket,
         records: Option<&[Record]>,
@@ -212,7 +213,9 @@ impl Spread {
         let own = waiting.entry(from).or_default();
         let parcels = Vec::from_iter(own.extract_if(.., |it| it.0.round == round));
         waiting.retain(|_, parcels| !parcels.is_empty());
-        let Some(records) = records else { return };
+        let Some(records) = records else {
+            return cx.net.counters.unjudged_parcels += parcels.len() as u64;
+        };
         let block = records.iter().find_map(|record| match record {
             Record::Block(block) if block.round() == round => Some(block),
             _ => None,
@@ -237,6 +240,7 @@ impl Spread {
                 Some(scope) => cx.shared.verify(&scope, author, &bytes).map(|it| it.event_count()),
                 None => None,
             };
+            cx.net.counters.unjudged_parcels += u64::from(scope.is_none() && late.is_none());
             judged.extend(late.map(|_| hash));
             judged.drain(..judged.len().saturating_sub(MAX_JUDGED));
             self.late.count += late.unwrap_or(0);
