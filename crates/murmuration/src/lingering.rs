@@ -27,7 +27,9 @@ impl Lingering {
         let awaited = Vec::from_iter(takers);
         let has_unfinished = !awaited.is_empty();
         if has_unfinished {
-            tracing::info!("waiting up to {PATIENCE:?} for peers that are fetching from this one");
+            crate::logging::info!(
+                "waiting up to {PATIENCE:?} for peers that are fetching from this one"
+            );
         }
         Self { awaited, has_unfinished, is_only_holder: None, until: now + PATIENCE }
     }

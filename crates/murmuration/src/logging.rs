@@ -2,6 +2,9 @@
 //!
 //! Those threads have a subscriber of their own, which queues each event. One thread of the process hands the events
 //! to the program's subscriber. If that falls too far behind, lines are dropped and counted.
+//!
+//! A program with no subscriber may have a `log` logger. So this crate writes its lines with the macros here, which
+//! then queue them as text.
 
 use std::fmt::Debug;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -33,6 +36,53 @@ static QUEUE: Mutex<Option<(u32, SyncSender<Job>)>> = Mutex::new(None);
 static WAITING: AtomicU64 = AtomicU64::new(0);
 static DROPPED: AtomicU64 = AtomicU64::new(0);
 static RELAY: LazyLock<Dispatch> = LazyLock::new(|| Dispatch::new(Relay));
+
+/// Writes a line as `tracing`'s macro of that name does. A field is `name`, `%name`, `?name` or `name = ` and one of those forms.
+macro_rules! line_at {
+    ($level:ident, $($words:tt)*) => {
+        if tracing::dispatcher::has_been_set() {
+            tracing::$level!($($words)*)
+        } else {
+            let line = $crate::logging::text!(""; $($words)*);
+            $crate::logging::later(move || tracing::$level!("{line}"))
+        }
+    };
+}
+
+macro_rules! text {
+    ($fields:expr; $format:literal $($arguments:tt)*) => {
+        format!("{}{}", format_args!($format $($arguments)*), $fields)
+    };
+    ($fields:expr; $name:ident = ?$value:expr, $($rest:tt)*) => {
+        $crate::logging::text!(format!("{} {}={:?}", $fields, stringify!($name), $value); $($rest)*)
+    };
+    ($fields:expr; $name:ident = %$value:expr, $($rest:tt)*) => {
+        $crate::logging::text!(format!("{} {}={}", $fields, stringify!($name), $value); $($rest)*)
+    };
+    ($fields:expr; $name:ident = $value:expr, $($rest:tt)*) => {
+        $crate::logging::text!($fields; $name = ?$value, $($rest)*)
+    };
+    ($fields:expr; %$name:ident, $($rest:tt)*) => {
+        $crate::logging::text!($fields; $name = %$name, $($rest)*)
+    };
+    ($fields:expr; $(?)?$name:ident, $($rest:tt)*) => {
+        $crate::logging::text!($fields; $name = ?$name, $($rest)*)
+    };
+}
+
+macro_rules! info {
+    ($($words:tt)*) => { $crate::logging::line_at!(info, $($words)*) };
+}
+
+macro_rules! warning {
+    ($($words:tt)*) => { $crate::logging::line_at!(warn, $($words)*) };
+}
+
+macro_rules! error {
+    ($($words:tt)*) => { $crate::logging::line_at!(error, $($words)*) };
+}
+
+pub(crate) use {error, info, line_at, text, warning as warn};
 
 /// Has the log's thread do something that may block, after all that it was given before. This never waits.
 pub fn later(job: impl FnOnce() + Send + 'static) {

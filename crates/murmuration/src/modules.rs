@@ -186,10 +186,10 @@ async fn fetch(state: &Arc<State>, hash: [u8; 32]) -> Result<Bytes, Stopped> {
         return Ok(module);
     }
     let module = ask(state, |reply| Order::FetchModule(hash, reply)).await?;
-    tracing::info!(hash = hex::encode(hash), bytes = module.len(), "fetched a module");
+    crate::logging::info!(hash = hex::encode(hash), bytes = module.len(), "fetched a module");
     let copy = module.clone();
     if let Err(error) = blocking(state, move |state| state.module_store.keep(&copy)).await? {
-        tracing::warn!(%error, "a fetched module was not kept");
+        crate::logging::warn!(%error, "a fetched module was not kept");
     }
     Ok(module)
 }

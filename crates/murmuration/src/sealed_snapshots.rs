@@ -68,12 +68,16 @@ pub(crate) async fn fetch_sealed(
     let fetched =
         ask(state, |reply| Order::FetchSnapshot(at_least, older.map(|it| it.bytes), reply)).await?;
     if let Some(copy) = fetched.clone() {
-        tracing::info!(position = copy.position.0, bytes = copy.bytes.len(), "fetched a snapshot");
+        crate::logging::info!(
+            position = copy.position.0,
+            bytes = copy.bytes.len(),
+            "fetched a snapshot"
+        );
         let keep = move |state: &State| {
             Manifest::of(&copy).map_or(Ok(()), |it| state.snapshot_store.keep_copy(it, &copy.bytes))
         };
         if let Err(error) = blocking(state, keep).await? {
-            tracing::warn!(%error, "a fetched snapshot was not kept");
+            crate::logging::warn!(%error, "a fetched snapshot was not kept");
         }
     }
     Ok(fetched)

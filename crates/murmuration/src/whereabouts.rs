@@ -79,7 +79,7 @@ impl Node {
             let report = move |nearby| send(&orders, Order::SetNearby(nearby));
             self.until_stopped(async move {
                 if let Err(error) = lan::search(key, me, bound, report).await {
-                    tracing::warn!(%error, "cannot look for peers on the local network");
+                    crate::logging::warn!(%error, "cannot look for peers on the local network");
                 }
             });
         }

@@ -20,8 +20,7 @@ impl log::Log for Logger {
 }
 
 #[test]
-#[should_panic(expected = "the peer waits for its logger")]
-fn known_issue_with_no_subscriber_a_peer_writes_its_lines_itself() {
+fn with_no_subscriber_a_peer_leaves_its_lines_to_another_thread() {
     let (heard, threads) = mpsc::channel();
     log::set_logger(Box::leak(Box::new(Logger(heard.into())))).unwrap();
     log::set_max_level(log::LevelFilter::Warn);

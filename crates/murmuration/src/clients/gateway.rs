@@ -58,7 +58,7 @@ pub(crate) fn bind(
     let door = again.map_or_else(|| Door::bind(addr), Ok).map_err(failed)?;
     let port = door.addr().map_err(failed)?.port();
     if let Some(last) = last.filter(|&it| it != port && addr.port() == 0) {
-        tracing::warn!(last, port, "the gateway's last port is taken; hand out new links");
+        crate::logging::warn!(last, port, "the gateway's last port is taken; hand out new links");
     }
     if last != Some(port) {
         write_whole(&file, format!("{port}\n").as_bytes(), true)?;
@@ -149,7 +149,7 @@ impl Bound {
         };
         let serve = async move {
             if let Err(error) = door.open(TlsKey::of(&pass), called) {
-                return tracing::error!(%error, "the gateway cannot start, so this peer serves no clients");
+                return crate::logging::error!(%error, "the gateway cannot start, so this peer serves no clients");
             }
             tokio::spawn(stock_snapshots(state.clone()));
             tokio::spawn(keep_port_open(state, opener));

@@ -89,8 +89,12 @@ pub(crate) fn restore(
             && let Some(manifest) = Manifest::of(&snapshot)
         {
             match store.put(manifest, &snapshot.bytes, &[]) {
-                Ok(()) => tracing::info!(%position, "the game goes on from an older snapshot"),
-                Err(error) => tracing::warn!(%error, "an older snapshot could not be taken back"),
+                Ok(()) => {
+                    crate::logging::info!(%position, "the game goes on from an older snapshot")
+                }
+                Err(error) => {
+                    crate::logging::warn!(%error, "an older snapshot could not be taken back")
+                }
             }
             break;
         }

@@ -136,7 +136,7 @@ impl DataDir {
     ) -> Result<(Log, Vec<Record>), StartError> {
         if let Some((segment, sound)) = log::find_damage(&mut *disk, &self.spare()) {
             disk.rewrite(segment, 0, sound).map_err(LogError::from)?;
-            tracing::warn!(
+            crate::logging::warn!(
                 segment,
                 "the log's checkpoint was damaged, and is mended from its spare; check the disk"
             );
@@ -226,7 +226,7 @@ impl DataDir {
             && end != synced
             && synced.includes(end)
         {
-            tracing::warn!(
+            crate::logging::warn!(
                 "the log ends in segment {} at byte {}, and more had been synced, so it is damaged or is an old copy",
                 end.segment,
                 end.bytes
@@ -268,7 +268,7 @@ impl DataDir {
                 true => "is trusted to be the latest; trust it for this start only",
                 false => "is a copy or a restored backup, so its votes count for less at first",
             };
-            tracing::warn!("{} {what}", self.path.display());
+            crate::logging::warn!("{} {what}", self.path.display());
             let note = [Record::copied(!options.trust_folder)];
             log.commit(&note)?;
             recovered.extend(note);

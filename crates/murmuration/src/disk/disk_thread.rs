@@ -234,7 +234,7 @@ fn serve(
             if let Err(error) = anchors::renew(dir.path(), &log, &appends)
                 && !std::mem::replace(&mut has_warned, true)
             {
-                tracing::warn!(%error, "no snapshot is kept with the log, so stop this peer to back it up");
+                crate::logging::warn!(%error, "no snapshot is kept with the log, so stop this peer to back it up");
             }
             appends.clear();
             *lock(stats) = past.stats(&log);
@@ -248,8 +248,8 @@ fn serve(
                     Ok(found) => past.read(&log, read, found)?,
                     failed => failed,
                 };
-                let records =
-                    records.inspect_err(|error| tracing::warn!(%error, "cannot serve history"));
+                let records = records
+                    .inspect_err(|error| crate::logging::warn!(%error, "cannot serve history"));
                 drop(done.send(records.map_or(Done::Unread(ticket), |it| Done::Read(ticket, it))))
             }
             Some(Query::Reader(cursor, reply)) => {

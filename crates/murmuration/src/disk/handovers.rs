@@ -36,7 +36,7 @@ pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
             && let Ok(Err(error)) =
                 tokio::task::spawn_blocking(move || save(&folder, &new, first)).await
         {
-            tracing::warn!(%error, "cannot keep a handover, so old tickets may need another peer after a restart");
+            crate::logging::warn!(%error, "cannot keep a handover, so old tickets may need another peer after a restart");
         }
     }
 }

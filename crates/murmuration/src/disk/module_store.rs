@@ -92,7 +92,7 @@ impl ModuleStore {
         } else {
             lock(&self.held).retain(|_, it| it.0 != hash);
             if if_present(set_aside(&path)).map_err(FileError::at(&path))?.is_some() {
-                tracing::warn!(path = %path.display(), "set aside a damaged module");
+                crate::logging::warn!(path = %path.display(), "set aside a damaged module");
             }
         }
         Ok(bytes)

@@ -131,7 +131,9 @@ fn warn_of_commands(block: &Block) -> bool {
         _ => None,
     }));
     for command in &commands {
-        tracing::warn!("the owner's recovery has given up {command}, so the owner must repeat it");
+        crate::logging::warn!(
+            "the owner's recovery has given up {command}, so the owner must repeat it"
+        );
     }
     !commands.is_empty()
 }

@@ -296,7 +296,7 @@ impl SnapshotStore {
                 Err(error) if !is_damage(&error) => {
                     return Err(FileError::at(&entry.path)(error));
                 }
-                _ => tracing::warn!(%position, "passed over a damaged snapshot"),
+                _ => crate::logging::warn!(%position, "passed over a damaged snapshot"),
             }
             lock(&self.entries).retain(|other| other.manifest != entry.manifest);
         }
@@ -372,7 +372,7 @@ pub(super) fn read_at(mut file: &File, start: u64, range: Range<usize>) -> io::R
 }
 
 fn condemn(path: &Path) -> io::Result<()> {
-    tracing::warn!(path = %path.display(), "set aside a damaged snapshot");
+    crate::logging::warn!(path = %path.display(), "set aside a damaged snapshot");
     if_present(set_aside(path)).map(drop)
 }
 

@@ -48,7 +48,7 @@ impl SpentKeysFile {
             match self.append() {
                 Ok(count) => drop(self.unwritten.drain(..count)),
                 Err(error) => {
-                    return tracing::warn!(%error, "after a restart, a late retry with no `after` may make a second event");
+                    return crate::logging::warn!(%error, "after a restart, a late retry with no `after` may make a second event");
                 }
             }
         }

@@ -65,7 +65,9 @@ impl WatermarkFile {
     pub fn review_generation(&mut self, peer: &mut Peer, now: Time) -> io::Result<()> {
         let Some((device, last)) = &mut self.generation else { return Ok(()) };
         let Some(new) = device.current().filter(|it| it != last) else { return Ok(()) };
-        tracing::warn!("this machine was restored from a snapshot, which counts as a reboot");
+        crate::logging::warn!(
+            "this machine was restored from a snapshot, which counts as a reboot"
+        );
         (*last, self.stored) = (new, None);
         peer.handle_restored(now, crate::random());
         self.store(peer)

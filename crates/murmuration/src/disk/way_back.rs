@@ -130,7 +130,7 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Recalled {
         && !has_served
         && let Err(error) = write_whole(&path, &given, true)
     {
-        tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
+        crate::logging::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
     }
     // Contacts that are new may have been given because the noted members are not to be believed.
     let falls_back =
@@ -229,7 +229,7 @@ pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
 
 fn write(data_dir: &Path, text: &str) {
     if let Err(error) = write_whole(&data_dir.join(FILE), text.as_bytes(), true) {
-        tracing::warn!(%error, "cannot note where the world is, so this peer would need a ticket if it lost its log");
+        crate::logging::warn!(%error, "cannot note where the world is, so this peer would need a ticket if it lost its log");
     }
 }
 

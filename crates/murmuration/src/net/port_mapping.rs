@@ -42,7 +42,7 @@ impl PortMapping {
             Some(())
         };
         if let Err(error) = std::thread::Builder::new().name("port mapping".into()).spawn(work) {
-            tracing::warn!(%error, "cannot ask the router for a port, so this peer will use relays");
+            crate::logging::warn!(%error, "cannot ask the router for a port, so this peer will use relays");
         }
         Self { made_at, granted }
     }

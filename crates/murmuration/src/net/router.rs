@@ -198,7 +198,7 @@ impl Router {
         let (addr, home) = self.homes.contact();
         let relay = if self.budget.is_some() { Some(addr) } else { home };
         if std::mem::replace(&mut self.contact, (addr, relay)) != (addr, relay) {
-            tracing::info!(%addr, ?relay, "this peer has a new contact");
+            crate::logging::info!(%addr, ?relay, "this peer has a new contact");
             self.incoming.push_back(Incoming::Moved { addr, relay });
         }
     }

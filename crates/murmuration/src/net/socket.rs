@@ -182,7 +182,7 @@ impl Socket {
         {
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = here.save(&path) {
-                    tracing::warn!(%error, ?path, "cannot note this peer's address for its next start");
+                    crate::logging::warn!(%error, ?path, "cannot note this peer's address for its next start");
                 }
             });
         }
@@ -215,7 +215,7 @@ impl Socket {
                 Ok(()) => self.sent.count(to, &bytes),
                 Err(error) if error.raw_os_error() == Some(MESSAGE_TOO_LONG) => {
                     if self.too_large.replace(now).is_none() {
-                        tracing::warn!(%to, bytes = bytes.len(), "a packet was larger than the network's MTU");
+                        crate::logging::warn!(%to, bytes = bytes.len(), "a packet was larger than the network's MTU");
                     }
                 }
                 Err(error) => tracing::debug!(%to, %error, "a packet was not sent"),

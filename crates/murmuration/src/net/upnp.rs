@@ -118,7 +118,7 @@ impl Gateway {
     pub fn close(&self, port: u16) {
         let router = Self { deadline: Instant::now() + CLOSING, ..self.clone() };
         if router.call("DeletePortMapping", &naming(&port)).is_err() {
-            tracing::warn!(
+            crate::logging::warn!(
                 port,
                 "the router did not close a UDP port; close it in the router's settings"
             );

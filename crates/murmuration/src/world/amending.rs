@@ -177,6 +177,6 @@ fn keep(file: &WorldFile, list: Vec<NamedContact>, revision: u32) {
         && let Some(saved) = WorldFile::load(path).ok().filter(|it| it == file)
         && let Err(error) = saved.keep_list(path, &list, (!list.is_empty(), revision))
     {
-        tracing::warn!(%error, "the world has new lasting contacts; get its new file before the next start");
+        crate::logging::warn!(%error, "the world has new lasting contacts; get its new file before the next start");
     }
 }

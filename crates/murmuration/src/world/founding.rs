@@ -168,7 +168,7 @@ impl WorldFile {
             // The owner has chosen a named voter, and is told to keep its own key elsewhere.
             let is_chosen = self.world.voters.contains(&me);
             if !is_chosen && !matches!(Self::owner_key_path(path).try_exists(), Ok(true)) {
-                tracing::warn!(
+                crate::logging::warn!(
                     "starting a new history from what looks like a copy of a world's file; if that world \
                      has never run, all is well; if it is already running, this is another one, so delete this data \
                      directory and join it"

@@ -171,7 +171,7 @@ impl Node {
                 };
                 let named = tokio::time::timeout(COMMAND_TIMEOUT, named).await;
                 if !matches!(named, Ok(Ok(()))) {
-                    tracing::warn!(
+                    crate::logging::warn!(
                         "no named voter is left, so no draw happens until the owner names one"
                     );
                 }
@@ -323,7 +323,7 @@ impl Standing {
     pub fn turned_away(&mut self, by: PeerId, why: Barred, roots: &Roots) -> Result<(), Stopped> {
         self.is_turned_away = true;
         if !std::mem::replace(&mut self.has_warned, true) {
-            tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
+            crate::logging::warn!(%by, "turned away, by a peer that may be lying: {why}");
         }
         if !self.believed.contains(&by) && roots.lasting_contacts.iter().all(|it| it.id != by) {
             return Ok(());

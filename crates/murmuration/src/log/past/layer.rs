@@ -78,7 +78,11 @@ impl Layer {
     }
 
     fn set_aside_from(&mut self, segment: u64, problem: &str) -> Result<(), LogError> {
-        tracing::warn!(segment, problem, "the end of `log/past` is damaged, and is fetched again");
+        crate::logging::warn!(
+            segment,
+            problem,
+            "the end of `log/past` is damaged, and is fetched again"
+        );
         self.cut(segment, Files::set_aside)
     }
 

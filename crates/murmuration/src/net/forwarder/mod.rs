@@ -126,7 +126,7 @@ impl Forwarder {
         if let Some((memory, _)) = &self.host
             && let Err(error) = write_whole(memory, text.as_bytes(), true)
         {
-            tracing::warn!(%error, "cannot note this peer's outside port for its next start");
+            crate::logging::warn!(%error, "cannot note this peer's outside port for its next start");
         }
     }
 }
