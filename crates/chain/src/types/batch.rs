@@ -25,12 +25,20 @@ thread_local! {
     static POINTS: RefCell<Vec<Place>> = RefCell::new(vec![None; PLACES]);
 }
 
-fn point_of(key: PeerId) -> Option<EdwardsPoint> {
+/// Appends these keys' points, unless one has none. In a loop with no other work, the waits for cold memory overlap.
+fn add_points(keys: impl Iterator<Item = PeerId>, found: &mut Vec<EdwardsPoint>) -> Option<()> {
     POINTS.with_borrow_mut(|points| {
-        match &mut points[usize::from(u16::from_le_bytes(prefix(&key.0))) % PLACES] {
-            Some(known) if known.0 == key => Some(known.1),
-            place => Some(place.insert(Box::new((key, CompressedEdwardsY(key.0).decompress()?))).1),
+        for key in keys {
+            found.push(
+                match &mut points[usize::from(u16::from_le_bytes(prefix(&key.0))) % PLACES] {
+                    Some(known) if known.0 == key => known.1,
+                    place => {
+                        place.insert(Box::new((key, CompressedEdwardsY(key.0).decompress()?))).1
+                    }
+                },
+            );
         }
+        Some(())
     })
 }
 
@@ -56,20 +64,23 @@ fn weighted_sum(
     let mut drawn = vec![[0; 16]; claims.len()];
     weights.finalize_xof().fill(drawn.as_flattened_mut());
 
-    let (mut terms, mut of_base) = (Vec::with_capacity(2 * claims.len() + 1), Scalar::ZERO);
-    for by_one in claims.chunk_by(|a, b| a.0 == b.0) {
-        let mut of_author = Scalar::ZERO;
+    let (by_author, most) = (claims.chunk_by(|a, b| a.0 == b.0), 2 * claims.len() + 1);
+    let (mut points, mut scalars) = (Vec::with_capacity(most), Vec::with_capacity(most));
+    add_points(by_author.clone().map(|it| it[0].0), &mut points)?;
+    scalars.resize(points.len(), Scalar::ZERO);
+    let mut of_base = Scalar::ZERO;
+    for (author, by_one) in by_author.enumerate() {
         for &(_, r, s, k) in by_one {
             let z = Scalar::from(u128::from_le_bytes(drawn.pop()?));
-            terms.push((z, CompressedEdwardsY(r).decompress()?));
+            points.push(CompressedEdwardsY(r).decompress()?);
+            scalars.push(z);
             of_base -= z * Scalar::from_canonical_bytes(s).into_option()?;
-            of_author += z * k;
+            scalars[author] += z * k;
         }
-        terms.push((of_author, point_of(by_one[0].0)?));
     }
-    terms.push((of_base, ED25519_BASEPOINT_POINT));
-    let (scalars, points) = (terms.iter().map(|it| &it.0), terms.iter().map(|it| &it.1));
-    Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
+    points.push(ED25519_BASEPOINT_POINT);
+    scalars.push(of_base);
+    Some(EdwardsPoint::vartime_multiscalar_mul(&scalars, &points))
 }
 
 #[cfg(test)]
