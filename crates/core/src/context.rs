@@ -66,14 +66,7 @@ impl Context {
             rate_limits: RateLimits::new(),
             log: Log::default(),
             notary: Notary::new(world.id(), shared.scheme),
-            ticks: Ticks {
-                alarm: now,
-                next: now,
-                whole_from: now,
-                last: now,
-                next_upkeep: now,
-                busy_until: now,
-            },
+            ticks: Ticks { alarm: now, next: now, last: now, next_upkeep: now, busy_until: now },
             progress: Progress { started: now, last: now, advanced: None },
             stopwatch: Stopwatch::default(),
             tickets: 0,
@@ -101,16 +94,7 @@ impl Context {
 
     /// Has the next tick come as soon after the last as ticks may.
     pub fn tick_soon(&mut self) {
-        self.ticks.by(self.soonest_tick());
-    }
-
-    /// The same for what can wait, so that the tick may be only a [glance](Ticks::is_glance).
-    pub fn glance_soon(&mut self) {
-        self.ticks.next = self.ticks.next.min(self.soonest_tick());
-    }
-
-    fn soonest_tick(&self) -> Time {
-        (self.ticks.last + self.net.tick()).max(self.net.now)
+        self.ticks.by((self.ticks.last + self.net.tick()).max(self.net.now));
     }
 
     /// Begins a tick at this `head`, with rounds `unsealed`, and notes how late it is.
@@ -126,7 +110,6 @@ impl Context {
     /// Brings the upkeep forward.
     pub fn hurry(&mut self) {
         (self.ticks.next, self.ticks.next_upkeep) = (self.net.now, self.net.now);
-        self.ticks.whole_from = self.net.now;
     }
 
     /// Whether the world has lately had events.
@@ -144,8 +127,6 @@ pub(crate) struct Ticks {
     next: Time,
     /// What `next` was when the last tick ended. Inputs bring that forward, and may have waited out a rest.
     alarm: Time,
-    /// Ticks before this are only glances.
-    whole_from: Time,
     last: Time,
     next_upkeep: Time,
     /// The world counts as busy until then.
@@ -157,30 +138,9 @@ impl Ticks {
         self.next
     }
 
-    /// Has a whole tick come no later than this.
+    /// Has a tick come no later than this.
     pub fn by(&mut self, due: Time) {
-        (self.next, self.whole_from) = (self.next.min(due), self.whole_from.min(due));
-    }
-
-    /// Whether the tick that has begun has nothing to do. It only lets the driver read what has come meanwhile.
-    pub fn is_glance(&self) -> bool {
-        self.last < self.whole_from
-    }
-
-    /// Begins the work of a whole tick, which asks afresh for all that is due later.
-    pub fn begin_work(&mut self) {
-        self.whole_from = self.next;
-    }
-
-    /// Has the ticks be whole from this time on at the latest. It asks for none.
-    pub fn work_from(&mut self, time: Time) {
-        self.whole_from = self.whole_from.min(time);
-    }
-
-    /// Ends a glance.
-    pub fn end_glance(&mut self, net: &Net) {
-        self.next = self.whole_from.min(net.now + net.tick());
-        self.end();
+        self.next = self.next.min(due);
     }
 
     /// Begins a tick. Returns how late that is, and how long after the last.

@@ -240,21 +240,6 @@ impl OpenRound {
         is_pooled || self.draft.digest().is_some() || self.sealed() > Some(ParcelSet::EMPTY)
     }
 
-    /// Whether it has had no contest, and lacks no set that has a certificate.
-    pub fn is_on_course(&self) -> bool {
-        match self.proof {
-            Some(_) => self.outcome().is_some(),
-            None => {
-                self.attempt() == 0 && self.unmatched.is_none() && self.suggestions.latest() == 0
-            }
-        }
-    }
-
-    /// Whether so many more parcels may be all that its draft lacks.
-    pub fn may_be_completed_by(&self, parcels: usize) -> bool {
-        self.draft.digest().is_some() && self.pool.count() + parcels >= self.draft.names().len()
-    }
-
     /// The attempt that this peer's seat is in.
     pub fn attempt(&self) -> Attempt {
         self.seat.as_ref().map_or(0, |seat| seat.voter().attempt())

@@ -26,8 +26,6 @@ const MAX_WAITING: usize = 64;
 pub(super) struct Arrivals {
     frames: Vec<Arrival>,
     parcels: Vec<u8>,
-    /// The round of each that a parent has pushed.
-    rounds: Vec<Round>,
 }
 
 enum Arrival {
@@ -44,18 +42,12 @@ impl Spread {
         sender: (PeerId, Option<LinkId>),
         parcel: &[u8],
     ) {
-        let mut may_wait = false;
         if let Some(from) = sender.1.filter(|&id| cx.net[id].parent)
             && let Ok(Header { round, name, .. }) = Header::peek(parcel)
         {
-            let open = state.0.window().open(round);
-            let ended = open.map_or(Some(Time(0)), |open| open.ended);
+            let ended = state.0.window().open(round).map_or(Some(Time(0)), |open| open.ended);
             let at_feeders = ended.filter(|_| name.is_ordinary()).map(|it| it + cx.timing.farthest);
             tree::note_push(&mut cx.net, from, at_feeders);
-            self.arrivals.rounds.push(round);
-            let waiting = self.arrivals.rounds.iter().filter(|&&it| it == round).count();
-            may_wait =
-                name.is_ordinary() && open.is_some_and(|it| !it.may_be_completed_by(waiting));
         }
         // The first parcel of a round may name an end that is about to come.
         let is_first =
@@ -65,7 +57,7 @@ impl Spread {
         }
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
-        self.queue(cx, state, Arrival::Ball(sender, start..start + parcel.len()), may_wait);
+        self.queue(cx, state, Arrival::Ball(sender, start..start + parcel.len()));
     }
 
     /// An announcement waits too, or it would have us ask for a parcel that is waiting.
@@ -80,24 +72,16 @@ impl Spread {
         self.gossip.ingress.on_have(from, round, &names);
         if let Some(link) = link {
             cx.net[link].names = cx.net[link].names.saturating_add(names.len());
-            let may_wait = names.iter().all(|it| it.is_ordinary());
-            self.queue(cx, state, Arrival::Have(link, round, names), may_wait);
+            self.queue(cx, state, Arrival::Have(link, round, names));
         }
     }
 
-    fn queue(
-        &mut self,
-        cx: &mut Context,
-        state: (&mut Replica, &Catchup),
-        arrival: Arrival,
-        may_wait: bool,
-    ) {
+    fn queue(&mut self, cx: &mut Context, state: (&mut Replica, &Catchup), arrival: Arrival) {
         self.arrivals.frames.push(arrival);
-        let is_full = self.arrivals.frames.len() >= MAX_WAITING;
-        if is_full {
+        if self.arrivals.frames.len() >= MAX_WAITING {
             self.on_arrivals(cx, state);
         }
-        if may_wait && !is_full { cx.glance_soon() } else { cx.tick_soon() }
+        cx.tick_soon();
     }
 
     /// Comes first in a tick, before any link can be closed.
@@ -114,7 +98,6 @@ impl Spread {
             }
         }
         arrivals.parcels.clear();
-        arrivals.rounds.clear();
         self.arrivals = arrivals;
     }
 }

@@ -130,7 +130,7 @@ impl Spread {
         };
         self.keep(cx, replica, from, reach as usize, &parcel);
         cx.ticks.note_traffic(&cx.net);
-        if reach > 0 { cx.tick_soon() } else { cx.glance_soon() }
+        cx.tick_soon();
     }
 
     /// Whether a parcel of an open round is worth checking. If not, it counts why.
@@ -303,7 +303,7 @@ impl Spread {
             open.pool.offered(&mut cx.net, name, from, possible);
         }
         cx.ticks.note_traffic(&cx.net);
-        cx.glance_soon();
+        cx.tick_soon();
     }
 
     pub fn on_want(
@@ -338,8 +338,7 @@ impl Spread {
 
     pub fn on_batch(&mut self, cx: &mut Context, from: LinkId, number: u16) {
         self.gossip.tree.on_batch(&cx.net, from, number);
-        self.gossip.tree.next_request().into_iter().for_each(|due| cx.ticks.work_from(due));
-        cx.glance_soon();
+        cx.tick_soon();
     }
 
     /// Sends a child a batch again, at once.

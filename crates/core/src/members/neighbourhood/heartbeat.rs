@@ -14,8 +14,8 @@ use crate::params::{
 };
 use crate::replica::Replica;
 use crate::timeouts;
+use crate::types::PeerId;
 use crate::types::stats::quantile;
-use crate::types::{PeerId, Time};
 use crate::wire::{Flags, Frame, Heartbeat};
 
 /// About what one heartbeat takes on the wire.
@@ -35,11 +35,6 @@ impl Neighbourhood {
     }
 
     fn all_are_due(&self, cx: &Context) -> bool {
-        cx.net.now >= self.next_heartbeats(cx)
-    }
-
-    /// When every link is next due one.
-    pub fn next_heartbeats(&self, cx: &Context) -> Time {
         let (net, links) = (&cx.net, cx.net.links().count());
         let (sent, said_busy) = self.heartbeat;
         // Links that were told that this peer is busy would take a long pause for its death.
@@ -52,7 +47,7 @@ impl Neighbourhood {
             let links = links.clamp(NEIGHBOURS, FULL_MESH) as u32;
             net.round * IDLE_HEARTBEAT_ROUNDS * links / NEIGHBOURS as u32
         };
-        sent + pause.saturating_sub(net.tick())
+        net.now.since(sent) + net.tick() >= pause
     }
 
     /// Heartbeats every link if that is due, and else those that are owed a heartbeat.
@@ -158,11 +153,7 @@ impl Neighbourhood {
         if let Some(echo) = sample.echo.filter(|_| counts && is_gauge && !is_ignored) {
             net.uplink.note_echo(echo);
         }
-        if is_owed(&net[id]) {
-            cx.tick_soon()
-        } else {
-            cx.glance_soon()
-        }
+        cx.tick_soon();
         Some(id)
     }
 
