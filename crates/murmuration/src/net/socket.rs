@@ -289,13 +289,18 @@ impl Transport for Socket {
         if let Some(incoming) = self.router.poll_incoming() {
             return Poll::Ready(incoming);
         }
-        self.flush(now);
+        let is_held = self.inbox.is_resting();
+        if !is_held {
+            self.flush(now);
+        }
         if self.inbox.is_ready(now, cx) {
             self.receive(now);
             if let Some(incoming) = self.router.poll_incoming() {
                 return Poll::Ready(incoming);
             }
-            self.flush(now);
+            if !is_held {
+                self.flush(now);
+            }
             // Yielding between batches keeps a flood of junk from starving the rest of the peer.
             if self.inbox.is_ready(now, cx) {
                 cx.waker().wake_by_ref();
@@ -309,6 +314,10 @@ impl Transport for Socket {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn end_turn(&mut self) {
+        self.flush(Instant::now());
     }
 
     fn advertise(&mut self, addr: Option<SocketAddr>) {
