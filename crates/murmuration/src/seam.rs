@@ -48,9 +48,6 @@ pub trait Transport: Send {
     /// nothing that can wait so long need wake it. A `poll` always follows.
     fn rest(&mut self, _resting: bool) {}
 
-    /// Sends what a `poll` has held back during a rest. The node calls this at the end of each turn.
-    fn end_turn(&mut self) {}
-
     /// Says which contacts the player and the world's owner now name.
     fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
 

@@ -46,10 +46,6 @@ impl Inbox {
         }
     }
 
-    pub fn is_resting(&self) -> bool {
-        self.watched.is_none()
-    }
-
     /// Whether to read now. If not, a packet wakes the task, unless it rests.
     pub fn is_ready(&self, now: Instant, cx: &mut Context<'_>) -> bool {
         match &self.watched {

@@ -289,18 +289,13 @@ impl Transport for Socket {
         if let Some(incoming) = self.router.poll_incoming() {
             return Poll::Ready(incoming);
         }
-        let is_held = self.inbox.is_resting();
-        if !is_held {
-            self.flush(now);
-        }
+        self.flush(now);
         if self.inbox.is_ready(now, cx) {
             self.receive(now);
             if let Some(incoming) = self.router.poll_incoming() {
                 return Poll::Ready(incoming);
             }
-            if !is_held {
-                self.flush(now);
-            }
+            self.flush(now);
             // Yielding between batches keeps a flood of junk from starving the rest of the peer.
             if self.inbox.is_ready(now, cx) {
                 cx.waker().wake_by_ref();
@@ -314,10 +309,6 @@ impl Transport for Socket {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
-    }
-
-    fn end_turn(&mut self) {
-        self.flush(Instant::now());
     }
 
     fn advertise(&mut self, addr: Option<SocketAddr>) {
