@@ -7,8 +7,8 @@ use procfs::prelude::*;
 use procfs::process::Process;
 use procfs::{KernelStats, Meminfo, ProcResult};
 
+use super::lateness::Lateness;
 use super::namespace;
-use super::router::Lateness;
 use crate::history::{Offset, Usage};
 use crate::schedule::PeerIx;
 

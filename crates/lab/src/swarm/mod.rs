@@ -18,6 +18,7 @@ mod folders;
 mod games;
 mod journal;
 mod keeper;
+mod lateness;
 mod layout;
 mod limits;
 mod lines;

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 
+use super::lateness::Lateness;
 use super::layout::Layout;
 use super::namespace;
 use super::tunnel::{Bundles, Tunnel};
@@ -48,17 +49,6 @@ pub struct Router {
     origin: Instant,
     tick_us: Micros,
     lateness: Mutex<Lateness>,
-}
-
-/// How much longer the router has held packets than the scenario says, beyond one tick.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Lateness {
-    /// How many packets it has passed on.
-    pub packets: u64,
-    /// By how much they were late, in all.
-    pub total_us: u64,
-    /// The most by which one was.
-    pub worst_us: u64,
 }
 
 struct Endpoint {
@@ -237,20 +227,6 @@ impl Access {
     fn advance(&mut self, now: Micros) -> Micros {
         self.latest = self.latest.max(now);
         self.latest
-    }
-}
-
-impl Lateness {
-    /// Adds a packet that was this late.
-    pub fn note(&mut self, late_us: u64) {
-        self.add(Self { packets: 1, total_us: late_us, worst_us: late_us });
-    }
-
-    /// Adds other packets to these.
-    pub fn add(&mut self, other: Self) {
-        self.packets += other.packets;
-        self.total_us += other.total_us;
-        self.worst_us = self.worst_us.max(other.worst_us);
     }
 }
 

@@ -12,7 +12,7 @@ use anyhow::Context;
 use bytes::{Buf, BufMut};
 use rustix::net::sockopt;
 
-use super::router::Lateness;
+use super::lateness::Lateness;
 use crate::schedule::Micros;
 
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
