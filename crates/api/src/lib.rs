@@ -35,9 +35,9 @@ pub use json::members::{MemberReport, MembersReport, SaidReport, VotersReport};
 pub use json::parts::parts_of;
 pub use json::place::Place;
 pub use json::problem::{Problem, bad_request, parse};
-pub use json::reader::{Delivered, Reader};
+pub use json::reader::Reader;
 pub use json::roll::{RollReport, ShortfallReport};
-pub use json::stream::{Accepted, Fate, GapItem, Item, Payload};
+pub use json::stream::{Accepted, Delivered, Fate, GapItem, Item, Payload};
 pub use messages::{
     Answer, CouncilReport, Cursor, DesyncReport, GameReport, LinkReport, MAX_BATCH_EVENTS, Outcome,
     Publication, Report, SnapshotProgress, SnapshotReport, Turn, Unfetched, state_path,

@@ -1,29 +1,17 @@
 //! A subscription read as batches of items.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use murmuration::{Bookmark, Delivery, Desync, Event, Node, Pending, Stopped, Subscription};
+use murmuration::{Bookmark, Delivery, Desync, Node, Pending, Stopped, Subscription};
 
-use crate::Item;
+use crate::{Delivered, Item};
 
 /// A batch ends at about this much JSON. A round then costs a system call or two, not hundreds, and a
 /// script never pauses for long to parse one.
 const BATCH_BYTES: usize = 64 * 1024;
 /// What an event's JSON takes besides its payload.
 const ITEM_BYTES: usize = 260;
-
-/// All that the item of an event is made from.
-#[derive(Clone, Copy)]
-pub struct Delivered<'a> {
-    /// The event.
-    pub event: &'a Event,
-    /// The place to resume after it.
-    pub place: Bookmark,
-    /// Its world time.
-    pub time: Duration,
-}
 
 /// One reader of a peer's stream, which is also told of a desync.
 pub struct Reader {

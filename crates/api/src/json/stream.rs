@@ -11,7 +11,7 @@ use murmuration::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Delivered, Place, Problem, bad_request, parse};
+use crate::{Place, Problem, bad_request, parse};
 
 /// An event's bytes, written as base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,6 +153,17 @@ fn id_text(id: EventId) -> String {
     let mut text = String::with_capacity(112);
     write!(text, "{id}").expect("memory takes every write");
     text
+}
+
+/// All that the item of an event is made from.
+#[derive(Clone, Copy)]
+pub struct Delivered<'a> {
+    /// The event.
+    pub event: &'a Event,
+    /// The place to resume after it.
+    pub place: Bookmark,
+    /// Its world time.
+    pub time: Duration,
 }
 
 impl From<Delivered<'_>> for Item {
