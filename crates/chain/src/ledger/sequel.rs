@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS, MILESTONE_ROUNDS};
 use crate::change::Slot;
 use crate::small_councils::SmallCouncils;
-use crate::types::{Contact, Hash, PeerId, Position, Round, Scheme, VoteKey, World};
+use crate::types::{Contact, Hash, LedgerVersion, PeerId, Position, Round, Scheme, VoteKey, World};
 
 /// Where a world ended.
 #[derive(Clone, Debug)]
@@ -30,6 +30,15 @@ impl Ledger {
             self.checkpoints().nth(1).filter(|_| self.checkpoints.len() < MAX_CHECKPOINTS)?;
         let is_early = second.round.0 < CHECKPOINT_ROUNDS && self.bytes == 0;
         (is_early || second.round.0 > CHECKPOINT_ROUNDS).then_some(second.position)
+    }
+
+    /// No earlier than that position. If the checkpoints no longer show it, any world that a release before version 2
+    /// may have migrated is taken to have inherited all before the oldest that are left.
+    pub fn inherited_at_most(&self) -> Position {
+        let is_unsure =
+            self.checkpoints.len() >= MAX_CHECKPOINTS && self.version() < LedgerVersion::V2;
+        let oldest = self.checkpoints().nth(1).filter(|_| is_unsure).map(|it| it.position);
+        self.inherited().or(oldest).unwrap_or_default()
     }
 
     /// The first checkpoint that anyone keeps of a world which goes on from `ending` with only its `founder`. The

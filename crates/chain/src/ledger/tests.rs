@@ -88,6 +88,19 @@ fn a_ledger_that_has_every_optional_part_is_read_back() {
 }
 
 #[test]
+fn an_old_world_whose_checkpoints_no_longer_show_a_migration_may_have_had_one() {
+    let mut ledger = founded(LedgerVersion::V1, 1);
+    assert_eq!(ledger.inherited_at_most(), Position(0));
+    let first = ledger.checkpoints().next().unwrap();
+    let later =
+        (9..).map(|it| CheckpointId { round: Round(it << 12), position: Position(it), ..first });
+    ledger.checkpoints = Arc::new([first].into_iter().chain(later).take(MAX_CHECKPOINTS).collect());
+    assert_eq!((ledger.inherited(), ledger.inherited_at_most()), (None, Position(9)));
+    let newest = Ledger { checkpoints: ledger.checkpoints, ..founded(LedgerVersion::NEWEST, 1) };
+    assert_eq!(newest.inherited_at_most(), Position(0));
+}
+
+#[test]
 fn a_checkpoint_whose_time_or_capacity_would_overflow_is_refused() {
     let mut ledger = founded(LedgerVersion::NEWEST, 1);
     assert!(ledger.has_limits_of(&world()) && ledger.clone().validated().is_ok());
