@@ -25,7 +25,7 @@ It also runs under ABI 1 and for a stored game's first module.
 
 **Cost.** A migration that resets or recomputes a member on purpose needs `--accept`. The owner's peer spends up to about 6,000 million steps more on doubts, for at most 256 patterns in each topic, and 30,000 million on timers. We did not time that.
 
-**What no trial can do.** One value stands for its pattern, so a slip that hits only some rows can pass. A showdown's closing rule is tried with the bids so far, and a fault on a path that only later values take stays unseen.
+**What no trial can do.** One value stands for its pattern: the first, or the first that shares its result with another. So a slip in one row can pass beside others that are converted. A showdown's closing rule is tried with the bids so far, and a fault on a path that only later values take stays unseen.
 
 **A long key** was listed as a fault. No row can have a key of over 1,024 bytes, the refusal names the field, and a migration can shorten the key. That now has a test.
 

@@ -322,8 +322,8 @@ fn a_migration_overwrites_no_value_with_one_that_does_not_follow_from_it() {
         for (members, words) in [
             ("gold: 100", "whatever it was, with 1 more of `rows.*.gold`"),
             ("gold: who === 'ann' ? 100 : 200", "`rows.ann.gold` would be overwritten"),
-            ("rate: 2.5", "`rows.ann.rate` would be overwritten"),
-            ("role: 'user'", "`rows.ann.role` would be overwritten"),
+            ("rate: 2.5", "whatever it was, with 1 more of `rows.*.rate`"),
+            ("role: 'user'", "whatever it was, with 1 more of `rows.*.role`"),
             ("bag: Object.values(it.bag)", "`rows.ann.bag.axe` would be dropped as a key"),
         ] {
             let step = format!("this.rows[who] = {{ ...it, {members} }};");
@@ -343,6 +343,26 @@ fn a_migration_overwrites_no_value_with_one_that_does_not_follow_from_it() {
             assert_eq!(town.activate(0, &patch, false), Outcome::Taken, "{members}");
         }
     }
+}
+
+/// A migration that converts Ann's gold, and gives 100 to each of the others.
+fn overwrite_all_but_ann(others: &str) {
+    let rows = format!("{{ ann: {{ gold: 500 }}, {others} }}");
+    let step = "this.rows[who] = { gold: who === 'ann' ? it.gold * 2 : 100 };";
+    let (mut town, patch) = row_by_row("", &rows, step);
+    assert_needs_consent(&mut town, &patch, "would be overwritten", "rows");
+}
+
+#[test]
+fn nor_does_it_overwrite_some_rows_while_it_converts_others() {
+    overwrite_all_but_ann("bob: { gold: 20 }, eve: { gold: 7 }");
+}
+
+/// One value stands for its pattern (journal 9400).
+#[test]
+#[should_panic(expected = "it was taken")]
+fn known_issue_a_migration_may_overwrite_one_row_while_it_converts_others() {
+    overwrite_all_but_ann("bob: { gold: 20 }");
 }
 
 #[test]

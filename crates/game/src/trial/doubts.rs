@@ -2,18 +2,21 @@
 //!
 //! The migration is run again with that changed. If it gives the very same state, it has not used it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use murmuration_module::{Field, State};
 
 use super::harms::Harms;
-use super::losses::{Path, UNKEYED, note, parts, unquoted};
+use super::paths::{Path, UNKEYED, note, parts, unquoted};
 use crate::inherit::members;
+
+/// This bounds a doubt's memory. A default that many rows get is among the first so many results.
+const MOST_SOURCES: usize = 1024;
 
 /// The values, or the keys, of one pattern that are no longer where they were.
 pub(super) struct Doubt {
     harm: &'static str,
-    /// Where the first of them was, and its JSON.
+    /// Where the one was that stands for all, which is called the first, and its JSON.
     path: Path,
     json: String,
     /// What that has become.
@@ -21,6 +24,8 @@ pub(super) struct Doubt {
     /// Another of them, which has become something else.
     other: Option<String>,
     count: usize,
+    /// The value that each result has come from, until two have had the same.
+    sources: Option<HashMap<String, String>>,
 }
 
 /// Values of the same type, of which any conversion should tell some apart.
@@ -42,17 +47,27 @@ fn others_than(json: &str) -> Vec<String> {
 impl Doubt {
     pub fn new(harm: &'static str, path: &Path, json: &str) -> Self {
         let (path, json) = (path.clone(), json.into());
-        Self { harm, path, json, result: String::new(), other: None, count: 0 }
+        let sources = (harm != UNKEYED).then(HashMap::new);
+        Self { harm, path, json, result: String::new(), other: None, count: 0, sources }
     }
 
     /// Counts one more value, which has become this `result`.
-    pub fn add(&mut self, json: &str, result: &str) {
+    pub fn add(&mut self, path: &Path, json: &str, result: &str) {
         if self.count == 0 {
             self.result = result.into();
         } else if self.other.is_none() && result != self.result && json != self.json {
             self.other = Some(json.into());
         }
         self.count += 1;
+        // Two values with one result are the likeliest to have been overwritten, so the second stands for all.
+        let Some(sources) = self.sources.as_mut().filter(|_| json != result) else { return };
+        if sources.get(result).is_some_and(|it| it != json) {
+            let first = std::mem::replace(&mut self.json, json.into());
+            self.other = (result != self.result).then_some(first).or(self.other.take());
+            (self.path, self.result, self.sources) = (path.clone(), result.into(), None);
+        } else if sources.len() < MOST_SOURCES {
+            sources.insert(result.into(), json.into());
+        }
     }
 
     /// The likeliest losses come first: those that have left all alike, and then the largest.

@@ -7,19 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use bytes::Bytes;
 use murmuration_module::{Field, State};
 
 use super::doubts::Doubt;
-use super::harms::{ANY, Harms};
+use super::harms::Harms;
+use super::paths::{Path, UNKEYED, note, parts, pattern, unquoted};
 
 const DROPPED: &str = "would be dropped";
 const EMPTIED: &str = "would be emptied, or go back to its initial value";
 const ZEROED: &str = "would be reset to zero, false or no text";
 const REVIVED: &str = "was deleted or emptied by a rule, and would come back";
 const REPLACED: &str = "would be overwritten, whatever it was";
-pub(super) const UNKEYED: &str =
-    "would be dropped as a key, so nothing would say whose its values are";
 
 /// What is at one place before and after, and what the old and the new rules begin with there.
 #[derive(Clone, Copy)]
@@ -47,13 +45,6 @@ struct Around {
     was_indexed: bool,
 }
 
-/// The names that lead to a place, and whether each is a key or an index.
-pub(super) type Path = Vec<(String, bool)>;
-
-fn pattern(path: &Path) -> Vec<String> {
-    path.iter().map(|(name, is_key)| if *is_key { ANY.into() } else { name.clone() }).collect()
-}
-
 /// Where a value must have arrived to stand for one that is gone.
 #[derive(PartialEq, Eq, Hash)]
 enum Arrival {
@@ -74,11 +65,6 @@ struct Gone {
     may_be_name: bool,
 }
 
-pub(super) fn note(harms: &mut Harms, harm: &'static str, path: &Path) {
-    let place = || Vec::from_iter(path.iter().map(|it| &*it.0)).join(".");
-    harms.note(pattern(path), harm, || format!("`{:.200}` {harm}", place()));
-}
-
 #[derive(Default)]
 struct Search {
     skips_zeros: bool,
@@ -93,15 +79,6 @@ struct Search {
     converted: HashSet<Vec<String>>,
     doubts: BTreeMap<(Vec<String>, &'static str), Doubt>,
     losses: Harms,
-}
-
-/// The members of an object, or the items of an array by their indices.
-pub(super) fn parts(json: Option<&str>) -> Option<BTreeMap<String, &str>> {
-    // Half of a surrogate pair must not make two names one.
-    let name = |it: Bytes| {
-        String::from_utf8(it.into()).unwrap_or_else(|it| it.as_bytes().escape_ascii().to_string())
-    };
-    Some(State::parts_of(json?)?.into_iter().map(|it| (name(it.0), it.1)).collect())
 }
 
 /// Rust writes 1.0 where JavaScript writes 1.
@@ -122,10 +99,6 @@ fn pieces(text: &str) -> impl Iterator<Item = String> {
     text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase)
 }
 
-pub(super) fn unquoted(json: &str) -> String {
-    serde_json::from_str(json).unwrap_or_else(|_| json.to_owned())
-}
-
 impl Search {
     fn go(&mut self, harm: &'static str, json: &str, place: Place, around: Around) {
         self.gone.push(Gone {
@@ -143,7 +116,7 @@ impl Search {
         let mut pattern = pattern(path);
         pattern.pop_if(|_| harm == UNKEYED);
         let doubt = self.doubts.entry((pattern, harm));
-        doubt.or_insert_with(|| Doubt::new(harm, path, json)).add(json, result);
+        doubt.or_insert_with(|| Doubt::new(harm, path, json)).add(path, json, result);
     }
 
     fn arrive(&mut self, arrival: Arrival, json: String) {

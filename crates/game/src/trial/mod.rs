@@ -7,6 +7,7 @@ mod doubts;
 mod harms;
 mod losses;
 mod migrations;
+mod paths;
 mod probes;
 
 use bytes::Bytes;
