@@ -19,7 +19,7 @@ use crate::params::FULL_MESH;
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
-use crate::types::{HistoryId, PeerId, Phase, Roll, Round, Time};
+use crate::types::{Contact, HistoryId, PeerId, Phase, Roll, Round, Time};
 use crate::wire::{Message, Presence};
 
 /// A roll call waits for a longer history that a peer claims, unless none of it has come for this long.
@@ -35,6 +35,8 @@ const FRESH: Duration = Duration::from_secs(10);
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 /// A live world asks its former members this often. A dial knocks for 2 s, and a recovery's two roll calls take over 4 s.
 const FORMER_PAUSE: Duration = Duration::from_secs(3);
+/// A small world that holds calls so many former members. Each has named an address that then gets a knock a second.
+const REMEMBERED: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct RollCalls {
@@ -54,6 +56,8 @@ pub(crate) struct RollCalls {
     refusal: Option<(PeerId, Option<Barred>, Time)>,
     /// The last peers that have called the roll here or told of a recovery, and that its roster lacks. They may have joined since.
     strangers: Vec<PeerId>,
+    /// The former members that it has seen in ledgers, latest first.
+    former: Vec<Contact>,
     /// When the former members are next to be asked.
     former_due: Time,
 }
@@ -66,13 +70,6 @@ struct Call {
 }
 
 impl Call {
-    fn new(cx: &Context, own: &Ledger, catchup: &Catchup, strangers: &[PeerId]) -> Self {
-        let ledger = catchup.proved(own);
-        let mut others = catchup.informants(&cx.net, ledger.head);
-        others.extend(strangers.iter().copied().map(unrouted));
-        Self { poll: roll_call::begin(ledger, cx.me, others), began: cx.net.now, ended: None }
-    }
-
     fn is_fresh(&self, now: Time) -> bool {
         self.ended.is_some_and(|then| now.since(then) <= FRESH)
     }
@@ -84,11 +81,22 @@ fn is_ahead(ledger: &Ledger, history: HistoryId, head: Round) -> bool {
 }
 
 impl RollCalls {
+    fn new_call(&self, cx: &Context, own: &Ledger, catchup: &Catchup) -> Call {
+        let ledger = catchup.proved(own);
+        let mut others = catchup.informants(&cx.net, ledger.head);
+        others.extend(self.forgotten(ledger).chain(self.strangers.iter().copied().map(unrouted)));
+        Call { poll: roll_call::begin(ledger, cx.me, others), began: cx.net.now, ended: None }
+    }
+
+    /// The former members that this run has seen, and that the ledger no longer names.
+    pub fn forgotten(&self, ledger: &Ledger) -> impl Iterator<Item = Contact> {
+        self.former.iter().copied().filter(|it| ledger.roster.address(it.id).is_none())
+    }
+
     /// Begins a roll call that the driver waits for, unless there is one.
     pub fn call(&mut self, cx: &Context, (own, catchup): (&Ledger, &Catchup)) {
         if !std::mem::replace(&mut self.is_awaited, true) {
-            (self.open, self.began) =
-                (Some(Call::new(cx, own, catchup, &self.strangers)), cx.net.now);
+            (self.open, self.began) = (Some(self.new_call(cx, own, catchup)), cx.net.now);
         }
     }
 
@@ -106,7 +114,7 @@ impl RollCalls {
             && cx.is_stalled()
             && net.now.since(self.began) >= net.time_to_seal()
         {
-            (self.open, self.began) = (Some(Call::new(cx, own, catchup, &self.strangers)), net.now);
+            (self.open, self.began) = (Some(self.new_call(cx, own, catchup)), net.now);
         }
     }
 
@@ -118,6 +126,9 @@ impl RollCalls {
             return;
         }
         self.former_due = net.now + FORMER_PAUSE;
+        let seen = ledger.roster.former().iter().copied().chain(self.forgotten(ledger));
+        let most = if ledger.members() <= FULL_MESH { REMEMBERED } else { 0 };
+        self.former = seen.take(most).collect();
         let is_heard = |id| id == cx.me || net.find(id).is_some_and(|link| net[link].alive);
         let unheard = ledger.roster.former().iter().copied().filter(|it| !is_heard(it.id));
         let unheard = Vec::from_iter(unheard);
@@ -212,7 +223,7 @@ impl RollCalls {
             return;
         }
         // A replay has brought members that were not asked, and they may have a longer history still.
-        let again = Call::new(cx, own, catchup, &self.strangers);
+        let again = self.new_call(cx, own, catchup);
         let has_changed = self.fetched >= Some(call.began) || cx.is_stalled();
         if call.began.since(self.began) < LONGEST_WAIT
             && ((has_changed && !call.poll.covers(&again.poll)) || !call.is_fresh(now + FRESH / 2))

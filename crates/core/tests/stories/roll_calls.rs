@@ -215,3 +215,32 @@ fn known_issue_a_roll_call_misses_a_survivor_if_neither_has_the_others_address()
     let is_kept = keeps_what_a_stranger_has(|village| _ = village.moved.insert(0));
     assert!(is_kept, "the survivor is not found");
 }
+
+#[test]
+fn a_survivor_calls_a_folder_that_is_no_longer_among_the_last_eight_who_left() {
+    let mut village = Village::of(3);
+    village.cut_power(0);
+    village.run(30.0);
+    village.more_contacts = vec![2];
+    let survivor = village.add(1);
+    village.run(20.0);
+    for _ in 0..10 {
+        village.with(survivor, |peer, _| peer.call_possible_recoverers(Phase::Live));
+        let guest = village.add(1);
+        village.run(10.0);
+        village.with(guest, |peer, now| peer.leave(now));
+        village.run(15.0);
+    }
+    let called = village.with(survivor, |peer, _| peer.call_possible_recoverers(Phase::Live));
+    assert!(
+        called.iter().all(|it| it.id != identity(0).id()),
+        "its ledger has forgotten the folder"
+    );
+    assert!(village.accepts(survivor, "accepted"));
+    (1..3).for_each(|index| village.cut_power(index));
+    village.run(40.0);
+    village.more_contacts.clear();
+    village.start(0, 0);
+    village.run(2.0);
+    assert_eq!(roll_without(&mut village, &[]).position, status(&mut village, survivor).position);
+}
