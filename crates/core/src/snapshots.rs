@@ -197,9 +197,14 @@ impl Snapshots {
         }
     }
 
-    pub fn is_only_holder(&mut self, net: &mut Net, ledger: &Ledger) -> Option<bool> {
+    pub fn is_only_holder(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        can_replay: bool,
+    ) -> Option<bool> {
         let heirs = self.heirs.get_or_insert_with(|| Heirs::new(net.now));
-        heirs.are_lacking(net, ledger, |it| self.held.contains(it))
+        heirs.are_lacking(net, ledger, |it| self.held.contains(it), can_replay)
     }
 
     pub fn is_fetching(&self) -> bool {
