@@ -15,7 +15,6 @@
 //! A world that needs no certificates still honours revocations, which ban a key, and a later certificate, which
 //! lifts the ban.
 
-mod bans;
 mod calendar;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +23,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use self::bans::Bans;
 use self::calendar::{Calendar, MOST_UNDONE};
 pub use crate::types::Barred;
 use crate::types::{
@@ -34,6 +32,11 @@ use crate::types::{
 
 /// How wrong a clock may be and still pass for right. A wrong time zone is within this.
 const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
+
+/// How many of the latest certificates are remembered, so that a ban of a player who is away can cover them.
+/// Each takes 38 bytes of a checkpoint.
+const LATEST_CERTIFICATES: usize = 4096;
+const LATEST_CERTIFICATES_BEFORE_V4: usize = 64;
 
 /// How long members have to get certificates, once their world has come to need them.
 pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
@@ -97,6 +100,15 @@ struct Revoked {
     through: Date,
     /// ...from this one on. Zero also closes its links at once.
     since: Date,
+}
+
+/// What the gate keeps from version 4 on, so that a ban is judged by the right date and can be shown to games.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Bans {
+    /// No certificate that has been forgotten is dated later.
+    forgotten: Date,
+    /// The owner's word for each ban in force, unless an earlier version has sealed it.
+    signed: Arc<BTreeMap<PeerId, Revocation>>,
 }
 
 impl Gate {
@@ -330,6 +342,50 @@ impl Gate {
     #[doc(hidden)]
     pub fn revoked_through(&self, player: PeerId) -> Option<Date> {
         self.revoked.get(&player).map(|it| it.through)
+    }
+
+    /// The bans in force whose signatures it has.
+    #[doc(hidden)]
+    pub fn signed_bans(&self) -> impl Iterator<Item = &Revocation> {
+        self.bans.signed.values()
+    }
+
+    /// No certificate that it has let in for a player is dated later than this.
+    #[doc(hidden)]
+    pub fn certified_by(&self, player: PeerId) -> Date {
+        self.latest_certificates.get(&player).copied().unwrap_or_else(|| self.forgotten())
+    }
+
+    fn forgotten(&self) -> Date {
+        let latest = &self.latest_certificates;
+        if self.version >= LedgerVersion::V4 || latest.len() < LATEST_CERTIFICATES_BEFORE_V4 {
+            self.bans.forgotten
+        } else {
+            latest.values().copied().min().unwrap_or_default()
+        }
+    }
+
+    /// Call this just before it follows version 4, whose longer list does not show that it has been full.
+    pub(crate) fn note_forgotten(&mut self) {
+        self.bans.forgotten = self.forgotten();
+    }
+
+    /// A ban of this player must have this date from now on, or a later one.
+    pub(crate) fn outdate_bans(&mut self, player: PeerId, date: Date) {
+        if self.version < LedgerVersion::V2 || date <= self.certified_by(player) {
+            return;
+        }
+        let is_v4 = self.version >= LedgerVersion::V4;
+        let latest = Arc::make_mut(&mut self.latest_certificates);
+        latest.insert(player, date);
+        if latest.len() > if is_v4 { LATEST_CERTIFICATES } else { LATEST_CERTIFICATES_BEFORE_V4 }
+            && let Some((&earliest, &date)) = latest.iter().min_by_key(|it| it.1)
+        {
+            latest.remove(&earliest);
+            if is_v4 {
+                self.bans.forgotten = self.bans.forgotten.max(date);
+            }
+        }
     }
 
     /// The same gate for a transport.

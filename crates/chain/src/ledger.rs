@@ -18,6 +18,7 @@ mod sequel;
 mod tests;
 mod time;
 mod topics;
+mod trust;
 mod voters;
 
 use std::collections::VecDeque;
@@ -591,35 +592,6 @@ impl Ledger {
             }
         }
         true
-    }
-
-    /// Whether seats have gone on from trusted logs, so that a position may have had two events.
-    pub fn may_reuse_positions(&self) -> bool {
-        matches!(self.numbering, Numbering::Reused { .. })
-    }
-
-    /// Takes a seat's word that its log was trusted. Liars could use that to turn readers away for good, so it takes
-    /// more seats than may lie. Fewer old logs than that are within the bound, and lose nothing.
-    fn note_trust(&mut self, hello: &Parcel) {
-        let council = &self.terms[0].council;
-        if self.may_reuse_positions()
-            || council.seat_of(hello.author).is_none()
-            || !hello.items().any(|it| it == Item::Change(Change::Trusted))
-        {
-            return;
-        }
-        let presence = self.numbering.has_presence();
-        let mut by = match &mut self.numbering {
-            Numbering::Doubted { by, .. } => std::mem::take(by),
-            _ => Vec::new(),
-        };
-        by.retain(|&it| it != hello.author && council.seat_of(it).is_some());
-        by.push(hello.author);
-        self.numbering = if by.len() > council.thresholds().liars {
-            Numbering::Reused { presence }
-        } else {
-            Numbering::Doubted { presence, by }
-        };
     }
 
     fn change(
