@@ -7,3 +7,4 @@
 **Fix.** The host signs the account again. A stored certificate whose two dates differ is renewed at the next start.
 
 **Test.** `a_host_with_an_account_plays_on_once_it_has_renewed_its_certificate`.
+`a_host_renews_a_certificate_that_ends_soon…` had demanded the copied proof, and went on passing whenever both fell in one millisecond. It now demands the same name under the new date, and has the stored case too.

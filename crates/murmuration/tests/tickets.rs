@@ -330,12 +330,24 @@ fn a_host_renews_a_certificate_that_ends_soon_or_is_dated_ahead_although_its_wor
     let (me, path) = (peer_id(dir.path()).unwrap(), dir.path().join("certificate"));
     let ending = owner.certify_account(&world, me, PATIENCE, Some("Ann")).unwrap();
     let next_year = ending.validity.issued + MAX_CERTIFICATE_LIFE;
-    for old in [ending, Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE)] {
+    let ahead = Certificate::sign(&world, &owner.identity(), me, next_year, PATIENCE);
+    // An earlier release has renewed this one, and copied the proof.
+    let mut mismatched = Certificate::sign(
+        &world,
+        &owner.identity(),
+        me,
+        ending.validity.issued + Duration::from_secs(1),
+        MAX_CERTIFICATE_LIFE,
+    );
+    mismatched.account = ending.account;
+    for old in [ending, ahead, mismatched] {
         std::fs::write(&path, old.to_string()).unwrap();
         host(&dir).unwrap();
         let new: Certificate = std::fs::read_to_string(&path).unwrap().trim().parse().unwrap();
         assert!(new.validity.issued < next_year && next_year <= new.validity.expires);
-        assert_eq!(new.account, old.account);
+        let name = |it: Certificate| it.account?.account_of(&world, me).map(str::to_owned);
+        assert_eq!(name(new), name(old));
+        assert!(new.account.is_none_or(|it| it.issued() == Some(new.validity.issued)));
     }
 
     // Here it is this machine's clock that is behind.
