@@ -8,6 +8,6 @@
 
 **Rejected, unbuilt.** To let any member deal while the named are absent would let a cheater foresee the numbers by keeping the host away.
 
-**Test.** `draws_go_on_after_a_recovery_that_leaves_every_named_voter_out`.
+**Tests.** `draws_go_on_after_a_recovery_that_leaves_every_named_voter_out` and `a_recovery_that_leaves_out_every_named_voter_names_its_own_peer`.
 
 **Cost.** A former voter that returns after all must be named again. A recovery that was signed elsewhere and is only carried to a peer names nobody.

@@ -106,3 +106,16 @@ fn a_world_whose_module_has_been_lost_goes_on_after_a_rescue() {
     );
     assert_eq!(bob.game.state().paid()[&bob.account()], [1, 2]);
 }
+
+#[test]
+fn a_recovery_that_leaves_out_every_named_voter_names_its_own_peer() {
+    let world = World::hosted();
+    let mut ann: Player = world.start("ann", None);
+    let mut bob: Player = world.start("bob", Some(ann.node()));
+    until!(ann, bob => bob.game.is_ready());
+    ann.crash();
+    let node = bob.node().clone();
+    let recover = || node.recover(&world.owner, &node.call_roll().wait().unwrap()).wait();
+    until!(bob => node.status().phase == murmuration::Phase::Holding && recover().is_ok());
+    assert_eq!(node.voters().named, [node.id()]);
+}
