@@ -2,7 +2,7 @@
 
 **Found by** the models that wrote [8212](8212-the-first-topics-two-outboxes.md) and [2000](2000-a-moves-identity.md).
 
-**The order.** The files' times could only put one file's moves before or after the other's. An outbox now numbers its new moves past those of any file that may be its namesake. The numbers then give the order, however often the name changes, and absorbing merges by them. The times are no longer read.
+**The order.** The files' times could only put one file's moves before or after the other's. An outbox now numbers its new moves past those of any file that may be its namesake. The numbers then give the order, however often the name changes, and absorbing merges by them. An independent model then showed that two files of 82cbe12b, whose numbers are unrelated, came in either order. Those go by their times, which holds unless a session ends before it has loaded.
 
 **Unsent moves.** A move that was made while the game was ready, and was unsent at closing, ended as forgotten after 256 sessions elsewhere. Closing a file now stores such moves as [early](8207-a-first-move-on-a-new-device.md), at the cost of one rewrite.
 

@@ -14,7 +14,7 @@ use murmuration::{PeerId, Topic, write_whole};
 use murmuration_chain::types::codec::prefix;
 
 use super::syncer::Syncer;
-use super::{Outbox, Past, Shelf};
+use super::{Outbox, Past, Shelf, Waiting};
 use crate::envelope::pack;
 use crate::{GameError, MoveId};
 
@@ -40,21 +40,21 @@ fn failed(path: &Path) -> impl Fn(io::Error) -> GameError {
 }
 
 /// The file is named after the player and the topic, since its numbers mean nothing under others.
-fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
+pub(super) fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
     let topic =
         topic.map(|it| format!("-{:.16}", blake3::hash(it.to_string().as_bytes()).to_hex()));
     folder.join(format!("outbox-{}{}", &player.to_string()[..16], topic.unwrap_or_default()))
 }
 
-/// The outboxes that may be of the same topic, since the first has two names.
-fn namesakes(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Vec<Outbox> {
+/// The files that may be of the same topic, since the first has two names.
+fn namesakes(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Vec<PathBuf> {
     let unnamed = path_of(folder, player, None);
     let start = format!("{}-", unnamed.file_name().unwrap_or_default().display());
     let files = fs::read_dir(folder).into_iter().flatten().flatten().filter(|it| match topic {
         Some(_) => it.path() == unnamed,
         None => it.file_name().to_str().is_some_and(|it| it.starts_with(&start)),
     });
-    files.filter_map(|it| Some(Outbox::read(Some(&fs::read(it.path()).ok()?), 0).ok()?.0)).collect()
+    files.map(|it| it.path()).collect()
 }
 
 /// A hash of when the folder's lock was made. Nothing ever writes to that, so it differs only in a copy.
@@ -107,7 +107,12 @@ impl Outbox {
             // The original may have sent them since this copy was made.
             outbox.release_early();
         }
-        outbox.leave_room(&namesakes(folder, player, topic));
+        let (others, changed) = (namesakes(folder, player, topic), |it| {
+            fs::metadata(it).and_then(|it| it.modified()).ok()
+        });
+        outbox.is_older = others.iter().all(|it| changed(&path) <= changed(it));
+        let read = |it| Some(Self::read(Some(&fs::read(it).ok()?), 0).ok()?.0);
+        outbox.leave_room(&Vec::from_iter(others.iter().filter_map(read)));
         let syncer = Syncer::start(waker).map_err(failed(&path))?;
         outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, syncer, _lock: lock }));
         outbox.rewrite()?;
@@ -149,6 +154,8 @@ impl Outbox {
             .into_values()
             .rev()
             .for_each(|it| other.moves.push_front(it.0));
+        // A file with no home is of a release whose numbers say nothing of that order, so the files' times must do.
+        let (is_numbered, is_older) = (other.home != 0, self.is_older);
         if other.home != self.home {
             other.release_early();
         }
@@ -158,7 +165,11 @@ impl Outbox {
         self.take_in(other);
         self.next_id = next_id;
         for mut taken in self.moves.split_off(count).into_iter().rev() {
-            while index > 0 && self.moves[index - 1].number > taken.number {
+            let is_later = |own: &Waiting| match is_numbered {
+                true => own.number > taken.number,
+                false => !is_older || own.past == Past::Early,
+            };
+            while index > 0 && is_later(&self.moves[index - 1]) {
                 index -= 1;
                 id = self.moves[index].id.0;
             }

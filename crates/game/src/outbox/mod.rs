@@ -118,6 +118,9 @@ pub(crate) struct Outbox {
     /// The moves up to this ID are of earlier sessions.
     #[cfg(feature = "member")]
     inherited: u64,
+    /// Its file was last written before any other that may be of this topic.
+    #[cfg(feature = "member")]
+    is_older: bool,
     /// In a page, the first number that was settled in the fold which is being stored, and the first since. The world
     /// must keep the outcomes from there on, since a reload would still ask for them.
     unfolded: [Option<u64>; 2],

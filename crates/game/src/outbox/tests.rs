@@ -581,6 +581,26 @@ fn the_moves_under_the_first_topics_other_name_keep_their_order() {
 }
 
 #[test]
+fn so_do_those_of_an_earlier_release_whatever_their_numbers() {
+    for (seeds, own) in [[1, 9], [9, 1]].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (folder, names) = (tempfile::tempdir().unwrap(), [None, Some("north")]);
+        let topics = names.map(|it| it.map(|it| it.parse().unwrap()));
+        for at in 0..2 {
+            let mut old = Tab::open(None, seeds[at], None);
+            old.game.outbox().is_sending = true;
+            old.play(at as u32);
+            let path = file::path_of(folder.path(), PeerId([1; 32]), topics[at].as_ref());
+            std::fs::write(&path, old.stored()).unwrap();
+            let time = std::time::UNIX_EPOCH + Duration::from_secs(100 * at as u64);
+            std::fs::File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
+        }
+        let mut outbox = open_file(folder.path(), names[own]);
+        outbox.absorb(folder.path(), PeerId([1; 32]), topics[1 - own].as_ref()).unwrap();
+        assert!(outbox.moves.iter().map(|it| value(&it.body.json())).eq(0..2));
+    }
+}
+
+#[test]
 fn a_move_that_is_unsent_when_its_file_is_closed_outlasts_any_number_of_sessions() {
     let folder = tempfile::tempdir().unwrap();
     let mut outbox = open_file(folder.path(), None);
