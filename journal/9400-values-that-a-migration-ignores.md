@@ -23,7 +23,9 @@ It also runs under ABI 1 and for a stored game's first module.
 
 **Timers** now run in order on one state, under both modules, so one that needs an earlier one's work is tried to its end. That model also lost a timer which only the new rules refused with `Illegal`, and one behind 60,000 others, where the trial had silently stopped. A refusal now counts as a failure. The trial has five times the steps, and names the timers that it has not reached as `untried-timers`.
 
-**Cost.** A migration that resets or recomputes a member on purpose needs `--accept`. The owner's peer spends up to about 6,000 million steps more on doubts, for at most 256 patterns in each topic, and 30,000 million on timers. We did not time that.
+**False refusals** of the first version, which another model found: a row that holds its own key, a renamed member with a default, and a join of large tables, where the sample's word stood once the steps were spent. Such a key is no longer doubted, a further member tells a name from a key, and only the whole state confirms a doubt.
+
+**Cost.** A migration that resets or recomputes a member on purpose needs `--accept`. The owner's peer spends up to about 18,000 million steps more on doubts, for at most 256 patterns in each topic, and 30,000 million on timers. We did not time that.
 
 **What no trial can do.** One value stands for its pattern: the first, or the first that shares its result with another. So a slip in one row can pass beside others that are converted. A showdown's closing rule is tried with the bids so far, and a fault on a path that only later values take stays unseen.
 

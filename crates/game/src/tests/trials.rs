@@ -354,6 +354,22 @@ fn overwrite_all_but_ann(others: &str) {
 }
 
 #[test]
+fn a_row_may_go_by_the_key_that_it_holds_and_a_renamed_member_may_have_a_default() {
+    let rows = "{ ann: { id: 'ann', lv: 1 }, bob: { id: 'bob', lv: 4 } }";
+    for step in [
+        "(this.list ??= []).push(it);",
+        "(this.moved ??= {})[it.id] = it;",
+        "(this.list ??= []).push({ id: who, lv: it.lv });",
+        "this.rows[who] = { id: it.id, level: it.lv ?? 1 };",
+    ] {
+        for tables in ["", "'rows'"] {
+            let (mut town, patch) = row_by_row(tables, rows, step);
+            assert_eq!(town.activate(0, &patch, false), Outcome::Taken, "{step}");
+        }
+    }
+}
+
+#[test]
 fn nor_does_it_overwrite_some_rows_while_it_converts_others() {
     overwrite_all_but_ann("bob: { gold: 20 }, eve: { gold: 7 }");
 }

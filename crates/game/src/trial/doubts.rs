@@ -76,13 +76,18 @@ impl Doubt {
     }
 
     /// The state with this JSON in place of the first value, or with this name in place of the first key.
-    fn vary(&self, state: &State, other: &str) -> Option<State> {
+    fn vary(&self, state: &State, other: &str, adds_one: bool) -> Option<State> {
         let (field, mut names) = (&self.path[0].0, self.path[1..].iter().map(|it| &*it.0));
         let (row, whole) = match state.field(field)? {
             Field::Plain(json) => (None, json),
             Field::Table => names.next().and_then(|it| Some((Some(it), state.row(field, it)?)))?,
         };
         let (mut varied, quoted) = (state.clone(), serde_json::json!(other).to_string());
+        let quoted = if adds_one {
+            format!("{quoted}:null,{}", serde_json::json!(format!("{other}0")))
+        } else {
+            quoted
+        };
         let key = self.is_of_keys().then(|| names.next_back());
         let value = names.try_fold(whole, |json, name| parts(Some(json))?.remove(name))?;
         let (part, other) = match key {
@@ -90,6 +95,7 @@ impl Doubt {
             Some(Some(key)) => {
                 (members(value)?.into_iter().find(|it| unquoted(it.0) == key)?.0, &*quoted)
             }
+            Some(None) if adds_one => return None,
             Some(None) => {
                 varied.delete(field, row);
                 return varied.put(field, Some(other), whole.as_bytes()).ok().map(|_| varied);
@@ -118,14 +124,23 @@ impl Doubt {
             _ => self.other.iter().cloned().chain(others_than(&self.json)).collect(),
         };
         let mut answer = None;
-        for varied in
-            others.iter().filter(|it| **it != self.json).filter_map(|it| self.vary(state, it))
+        for varied in others
+            .iter()
+            .filter(|it| **it != self.json)
+            .filter_map(|it| self.vary(state, it, false))
         {
             answer = is_same(varied)?.or(answer);
             // A key that is used always shows. A value may be rounded, so it is used if it ever shows.
             if answer == Some(self.is_of_keys()) {
                 break;
             }
+        }
+        // A member that is read by its name may have had the default. Such a migration does not see a further one either.
+        if self.is_of_keys()
+            && answer == Some(true)
+            && let Some(larger) = self.vary(state, &format!("{}0", self.json), true)
+        {
+            return Ok(is_same(larger)? != Some(true));
         }
         Ok(answer == Some(true))
     }

@@ -113,6 +113,10 @@ impl Search {
 
     /// The value or the key at a `path` has become this `result`, perhaps by chance.
     fn doubt(&mut self, harm: &'static str, path: &Path, json: &str, result: &str) {
+        // A value that repeats a key above it may be taken from there.
+        if harm != UNKEYED && path.iter().any(|it| it.1 && it.0 == unquoted(json)) {
+            return;
+        }
         let mut pattern = pattern(path);
         pattern.pop_if(|_| harm == UNKEYED);
         let doubt = self.doubts.entry((pattern, harm));
@@ -250,7 +254,14 @@ impl Search {
         }
         let says_something = before.is_some_and(|it| !is_void(it) && !is_zero(it));
         let is_key = around.was_keyed || (says_something && !is_field && !around.was_indexed);
-        if is_key && after.is_none() && place.old_initial.is_none() {
+        // A row that holds its own key keeps that as a value.
+        let holds_key =
+            || parts(before).is_some_and(|all| all.values().any(|it| unquoted(it) == name));
+        if is_key
+            && !(around.was_keyed && holds_key())
+            && after.is_none()
+            && place.old_initial.is_none()
+        {
             self.go(UNKEYED, name, place, around);
         }
         self.path.pop();

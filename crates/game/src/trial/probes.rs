@@ -28,9 +28,9 @@ const SLACK: f64 = 1.25;
 const TIMER_STEPS: u64 = 30_000_000_000;
 /// Timers that are bare numbers all look like kinds of their own.
 const MOST_KINDS: usize = 32;
-/// The migration is run again for so many doubts in each topic, and for about a second on samples and another on whole states.
+/// The migration is run again for so many doubts in each topic, and for about a second on samples and five on whole states.
 const MOST_DOUBTS: usize = 256;
-const DOUBT_STEPS: u64 = 3_000_000_000;
+const DOUBT_STEPS: [u64; 2] = [3_000_000_000, 15_000_000_000];
 
 pub(super) struct Probes<'a> {
     library: &'a mut Library,
@@ -184,7 +184,9 @@ impl<'a> Probes<'a> {
         (state, is_whole): (&State, bool),
         replicas: [&Replica; 2],
     ) -> Result<Vec<bool>, Halt> {
-        let has_steps = |probes: &Self| probes.doubt_steps[usize::from(is_whole)] <= DOUBT_STEPS;
+        let has_steps = |probes: &Self| {
+            probes.doubt_steps[usize::from(is_whole)] <= DOUBT_STEPS[usize::from(is_whole)]
+        };
         let mut answers = Vec::new();
         if doubts.is_empty() || !has_steps(self) {
             return Ok(answers);
@@ -205,7 +207,7 @@ impl<'a> Probes<'a> {
     }
 
     /// Finds the doubts that are losses. A sample clears most. It may lack a row that leads the migration to a value, so
-    /// the others are tried on the whole state, and the sample's word stands only if there are no steps for that.
+    /// the others are tried on the whole state.
     pub fn settle(
         &mut self,
         doubts: &[Doubt],
@@ -216,10 +218,9 @@ impl<'a> Probes<'a> {
         let sample = doubts::sample(&before.state, doubts);
         let mut left = Vec::from_iter(doubts);
         let hints = self.find_ignored(&left, (&sample, false), replicas)?;
-        let (suspects, mut hints) = (hints.iter().filter(|it| **it).count(), hints.into_iter());
+        let mut hints = hints.into_iter();
         left.retain(|_| hints.next() != Some(false));
-        let mut answers = self.find_ignored(&left, (&before.state, true), replicas)?;
-        answers.resize(answers.len().max(suspects), true);
+        let answers = self.find_ignored(&left, (&before.state, true), replicas)?;
         let mut harms = Harms::default();
         left.iter().zip(answers).filter(|it| it.1).for_each(|it| it.0.confirm(&mut harms));
         Ok(harms)
