@@ -23,3 +23,5 @@ The daemon's session, the API and `put_snapshot` all ask that. A session that ha
 
 **Cost.** In a world with no module, an embedded peer reads the events since its last snapshot once more in `put_snapshot`. A daemon reads its log from its newest snapshot once, and then notes its place each minute. It looks for the first activation ten times a second, in place of at every round.
 An activation that is published and then makes no game also ends `put_snapshot`, as it ends native rules.
+
+**A module that was given up.** An independent model that tested this found that a repaired peer still refused snapshots, since `has-game` outlasted the recovery of a world from before its first module. A repair now leaves only the log and the snapshots to tell (`a_repaired_peer_takes_snapshots_again…`).

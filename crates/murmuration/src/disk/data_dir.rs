@@ -34,6 +34,7 @@ pub const HAS_GAME: &str = "has-game";
 /// A session that exports its news leaves this file. It must go on from a snapshot of its own, so the world's covers nothing.
 #[doc(hidden)]
 pub const HAS_CURSOR: &str = "has-cursor";
+const DOUBTED_MODULE: &[u8] = b"repaired\n";
 const IDENTITY: &str = "identity";
 const SPARE: &str = "spare-checkpoint";
 
@@ -45,9 +46,16 @@ pub(crate) fn has_native_game(folder: &Path) -> bool {
 /// Whether a module has run the game in this folder.
 pub(crate) fn has_module_game(folder: &Path) -> Result<bool, FileError> {
     let path = folder.join(HAS_GAME);
-    Ok(if_present(fs::metadata(&path))
-        .map_err(FileError::at(&path))?
-        .is_some_and(|it| it.len() > 0))
+    let mark = if_present(fs::read(&path)).map_err(FileError::at(&path))?;
+    Ok(mark.is_some_and(|it| !it.is_empty() && it != DOUBTED_MODULE))
+}
+
+/// A recovery may have given up the world's first module, so only the log and the snapshots can now tell.
+pub(crate) fn doubt_module_game(folder: &Path) -> Result<(), FileError> {
+    match has_module_game(folder)? {
+        true => write_whole(&folder.join(HAS_GAME), DOUBTED_MODULE, true),
+        false => Ok(()),
+    }
 }
 
 /// The positions of snapshots that only the running peer knows.

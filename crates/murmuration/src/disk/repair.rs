@@ -11,7 +11,7 @@ use murmuration_chain::parcel::Item;
 use murmuration_core::{Block, Branch, Position, Read, Record, Round, rewind};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::data_dir::{DataDir, PLAN, is_unfinished};
+use crate::disk::data_dir::{DataDir, PLAN, doubt_module_game, is_unfinished};
 use crate::disk::secret_file::if_present;
 use crate::disk::{snapshot_store, way_back};
 use crate::{Cause, FileError, Node, Options, StartError, lock, log};
@@ -148,6 +148,7 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     let (stands, mut doubts) = (branch.position, dir.doubts()?);
     doubts.note_fork(stands, if head > stands { head } else { Position(0) });
     dir.set_doubts(&doubts)?;
+    doubt_module_game(dir.path())?;
 
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);

@@ -312,3 +312,15 @@ fn a_leaver_has_nothing_to_say_if_another_has_the_state_or_nobody_stays() {
         answer(node.leave()).unwrap();
     }
 }
+
+#[test]
+fn a_repaired_peer_takes_snapshots_again_if_its_worlds_first_module_was_given_up() {
+    let game = Game::new(20);
+    let [ann, bob] = game.overrule_bob();
+    bob.note_module_game();
+    bob.stop().wait();
+    repair(&bob.options().data_dir).unwrap().unwrap();
+    let bob = game.enter("bob", Some(&ann));
+    until(|| bob.place().position == Position(1));
+    answer(bob.put_snapshot(bob.place(), "the state")).unwrap();
+}
