@@ -10,3 +10,5 @@
 | Daemons repaired themselves past a discarded change of the voters, and logged "only empty rounds" | The list of the owner's commands lacked it | It is named, and waits for a repair by hand as the others do | `a_change_of_the_voters_that_a_recovery_gives_up_is_named` |
 
 `doctor` cannot tell a lost `cursors.json` from none, and a peer starts without it.
+
+An independent model that tested this polled `status` in a tight loop, and its moment with the lock failed 11 of 1,175 starts of a game. A start now tries for 0.2 s. That race has no test, since one would depend on the machine's speed.

@@ -6,6 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::Duration;
 
 use crate::disk::secret_file::if_present;
 use crate::forks::Locked;
@@ -13,6 +14,8 @@ use crate::{FileError, StartError};
 
 /// People remove the first when they take it for stale, which the second outlasts.
 const FILES: [&str; 2] = ["lock", ".writer"];
+/// A peer tries so often more, with this pause, since a command that [only looks](is_in_use) holds the locks for a moment.
+const RETRIES: (u32, Duration) = (10, Duration::from_millis(20));
 /// What NFS says to an exclusive lock on something that is not open for writing.
 const BAD_DESCRIPTOR: i32 = 9;
 
@@ -24,6 +27,16 @@ pub(crate) struct FolderLock {
 impl FolderLock {
     /// A process that does not run a peer makes no file on Unix, since the folder may be read-only or another user's.
     pub fn take(folder: &Path, runs_peer: bool) -> Result<Self, StartError> {
+        for _ in (0..RETRIES.0).filter(|_| runs_peer) {
+            match Self::try_take(folder, runs_peer) {
+                Err(StartError::DirectoryInUse(_)) => std::thread::sleep(RETRIES.1),
+                outcome => return outcome,
+            }
+        }
+        Self::try_take(folder, runs_peer)
+    }
+
+    fn try_take(folder: &Path, runs_peer: bool) -> Result<Self, StartError> {
         // A copy of a folder whose `log` is a link has the same log.
         let folders = [folder.to_owned(), folder.join("log")].into_iter().filter(|_| cfg!(unix));
         let folders = folders.map(|path| {
