@@ -334,7 +334,10 @@ impl Host {
 
     /// A timer's or news' JSON. Under ABI 1 it may not have the one key that `RawValue` refuses.
     fn keep(&self, json: &str) -> serde_json::Result<String> {
-        self.is_abi_1.then(|| serde_json::from_str::<&RawValue>(json)).transpose()?;
+        match self.is_abi_1 {
+            true => _ = serde_json::from_str::<&RawValue>(json)?,
+            false => serde_json::to_writer(std::io::sink(), &json::Verbatim(json))?,
+        }
         Ok(json.trim_ascii().into())
     }
 

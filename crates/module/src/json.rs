@@ -98,12 +98,12 @@ impl Serialize for Verbatim<'_> {
         }
         let parts = checked(self.0.as_bytes()).ok().and_then(parts);
         let parts = parts.ok_or_else(|| S::Error::custom("it is not JSON"))?;
-        match self.0.trim_ascii_start().starts_with('[') {
-            true => out.collect_seq(parts.iter().map(|it| Verbatim(it.1))),
-            false => out.collect_map(
-                parts.iter().map(|it| (String::from_utf8_lossy(&it.0), Verbatim(it.1))),
-            ),
+        if self.0.trim_ascii_start().starts_with('[') {
+            return out.collect_seq(parts.iter().map(|it| Verbatim(it.1)));
         }
+        let named = parts.iter().map(|it| Some((str::from_utf8(&it.0).ok()?, Verbatim(it.1))));
+        let unfit = || S::Error::custom("a key beside `RawValue`'s has half of a surrogate pair");
+        out.collect_map(named.collect::<Option<Vec<_>>>().ok_or_else(unfit)?)
     }
 }
 

@@ -676,6 +676,12 @@ fn a_timer_and_news_may_have_any_key_from_abi_2_on() {
 }
 
 #[test]
+fn a_rule_fails_rather_than_have_two_keys_beside_that_one_merged() {
+    let act = format!(r"ctx.tell({{ '{ODD_KEY}': 1, '\ud800': 2, '\ud801': 3 }}); this.count++;");
+    assert_eq!(played(&acting("count = 0", &act)).read(0, &["count"]), 0);
+}
+
+#[test]
 fn no_key_that_a_player_chooses_hides_a_loss() {
     let first = acting("bag = {}", &format!("this.bag = {{ axe: 5, odd: {{ '{ODD_KEY}': 1 }} }};"));
     let patch = "static version = 2; migrate(ctx, old) { this.bag = { odd: old.bag.odd }; }";
