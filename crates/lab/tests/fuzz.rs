@@ -179,19 +179,6 @@ fn pinned_regressions_pass_on_twelve_seeds_each() {
     }
 }
 
-/// The file names version 3. The same seeds draw other lots in the newest.
-#[test]
-#[should_panic(expected = "late: [(7, [\"latency_ms.p99\"])]")]
-fn known_issue_peers_that_claim_fast_timers_can_slow_a_small_world() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions/fast-liars.toml");
-    let file = Scenario { ledger_version: None, ..Scenario::load(path.as_ref()).unwrap() };
-    let run =
-        |seed| (seed, known::listed_and_not(known::of_sim, Scenario { seed, ..file.clone() }));
-    let runs = (0..12u64).into_par_iter().map(run);
-    let failures: Vec<_> = runs.filter(|(_, found)| !found.is_empty()).collect();
-    assert!(failures.is_empty(), "late: {failures:?}");
-}
-
 #[test]
 fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_lost_events() {
     let seeds = (FIRST_RECOVERY..).filter(|&seed| scenario(seed).peers <= 8).take(100);

@@ -83,8 +83,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
 ];
 
 /// The scenario, the key and the worst value of each figure that is listed as failing. Any more is another failure.
-const BOUNDS: &[(&str, &str, f64)] =
-    &[("heal-split", "recovery.publishing_ms", 7500.0), ("fast-liars", "latency_ms.p99", 1600.0)];
+const BOUNDS: &[(&str, &str, f64)] = &[("heal-split", "recovery.publishing_ms", 7500.0)];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
 pub fn fails(seed: u64) -> bool {
