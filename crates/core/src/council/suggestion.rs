@@ -34,6 +34,8 @@ const SUGGESTERS: usize = 4;
 /// From this attempt on the empty set is suggested, which nobody has to fetch. Publishers then stamp
 /// the round's events again.
 const EMPTY_ATTEMPT: Attempt = 5;
+/// Seats differ on a few punctual publishers, but not on over this share of them.
+const MOST_SLIGHTED: f64 = 0.5;
 /// How many parcels a peer asks for at a time on the word of one suggestion. A liar's may not exist.
 const MAX_FETCHED: usize = 32;
 /// How often it asks for parcels in vain before it gives that suggestion up.
@@ -347,10 +349,11 @@ impl Suggestions {
                 Some(State::Whole(choice @ Choice::Set(set)))
                     if voter.accepts(set.digest(), None) =>
                 {
-                    if pool.slighted_share(set) <= excused {
+                    let slighted = pool.slighted_share(set);
+                    if slighted <= excused {
                         return Some(Some(choice.clone()));
                     }
-                    unfair.push(choice);
+                    unfair.push((slighted > MOST_SLIGHTED, choice));
                 }
                 Some(State::Fetching(.., fruitless)) if !given_up && *fruitless < MAX_FRUITLESS => {
                     return None;
@@ -359,8 +362,10 @@ impl Suggestions {
                 _ => {}
             }
         }
-        // If two slight someone, it is more likely this peer that is mistaken.
-        Some((unfair.len() > 1).then(|| unfair[0].clone()))
+        // If two slight someone, it is more likely this peer that is mistaken. One that slights most publishers comes
+        // last, since they would all stamp again at once.
+        let first = unfair.iter().min_by_key(|it| it.0).filter(|_| unfair.len() > 1);
+        Some(first.map(|it| it.1.clone()))
     }
 }
 
@@ -478,6 +483,13 @@ mod tests {
         seat.hear(1, 12, Some(Digest([7; 32])));
         seat.hear(2, 11, None);
         assert_eq!(seat.choice(0, 0.0), Some(11));
+    }
+
+    #[test]
+    fn if_all_slight_someone_the_first_is_taken_that_keeps_most_publishers() {
+        let mut seat = Chooser::new();
+        [2, 9, 10, 10].into_iter().enumerate().for_each(|(rank, it)| seat.hear(rank, it, None));
+        assert_eq!(seat.choice(0, 0.0), Some(9));
     }
 
     #[test]
