@@ -348,30 +348,26 @@ fn a_starved_feeder_resigns_and_keeps_up_by_a_parent() {
 
 #[test]
 fn a_starved_publisher_stamps_its_calls_little_further_ahead_than_the_others() {
-    assert_stamps_little_further_ahead(LedgerVersion::V3);
+    assert_stamps_little_further_ahead(20.0);
 }
 
-/// The same seed draws other lots in version 4.
 #[test]
-#[should_panic(expected = "stamped far ahead")]
-fn known_issue_a_starved_publisher_can_stamp_its_calls_further_ahead() {
-    assert_stamps_little_further_ahead(LedgerVersion::V4);
+fn it_does_so_even_in_a_run_of_which_a_fifth_passes_before_it_finds_itself_alone() {
+    assert_stamps_little_further_ahead(8.0);
 }
 
 /// The simulator's own processor serves here, since it holds a step's outputs back until its work is done.
-fn assert_stamps_little_further_ahead(version: LedgerVersion) {
-    let text = "peers = 80\nseconds = 20\ncalm_s = 3\nchurn.per_minute = 0\n\
+fn assert_stamps_little_further_ahead(seconds: f64) {
+    let text = "peers = 80\ncalm_s = 3\nchurn.per_minute = 0\n\
         machines.shared.wait_ms = 2.5\n\
         fault = [{ name = 'starved', at_s = 0, on.busiest = 1, do.busy_cores = 3 }]";
     let famine = Famine { share: 1.0, starved: Vec::new() };
-    let scenario = Scenario { ledger_version: Some(version), ..Scenario::parse(text).unwrap() };
-    let history = run(&scenario, &famine, 2);
-    let figures = between(&history, 2.0, 20.0);
+    let history = run(&Scenario { seconds, ..Scenario::parse(text).unwrap() }, &famine, 2);
+    let figures = between(&history, 2.0, seconds);
     assert_eq!((figures.violations, figures.misses, figures.hung_calls), (0, 0, 0));
     // It makes a fifth of the calls. They wait about 270 ms while it signs them amid its tick, as at first, and others' wait 150.
     let until_end = StageTable::of(&history.runner.timings).times_ms[&Stage::CallToRoundEnd]["all"];
-    assert!(until_end.p90 <= 240, "it fails in a new way: {until_end:?}");
-    assert!(until_end.p90 <= 210, "stamped far ahead: {until_end:?}");
+    assert!(until_end.p90 <= 210, "{until_end:?}");
 }
 
 /// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.
