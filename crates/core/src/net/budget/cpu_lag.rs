@@ -19,8 +19,9 @@ const MEMORY: Duration = Duration::from_secs(1);
 const SURPRISE: Duration = Duration::from_millis(100);
 /// A shorter wait is lost in a network's jitter.
 const NOTICEABLE: Duration = Duration::from_millis(5);
-/// The pressure rises from none with this many rounds unsealed to full with the whole window.
-const EASY_ROUNDS: u64 = 20;
+/// The pressure rises from none with this many rounds unsealed to full with the whole window. A world that skips three
+/// rounds of four has up to 16 while it keeps up (journal 9001).
+pub(super) const EASY_ROUNDS: u64 = 20;
 /// They count only once the first has waited this long. A few turns alone fill a window of short rounds,
 /// and no refusal would shorten those (journal 1441).
 pub(crate) const SLOW_SEAL: Duration = Duration::from_secs(1);
