@@ -3,6 +3,8 @@
 //! A heartbeat repeats all that still matters, so a lost one is made good by the next. In a busy world, a
 //! link that carries parcels or their names gets one each round, and the others get fewer.
 
+use std::time::Duration;
+
 use super::Neighbourhood;
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
@@ -26,6 +28,17 @@ const UPLINK_PARTS: usize = 5;
 /// A link that was just opened or has just come back need not wait for the others.
 fn is_owed(link: &Link) -> bool {
     link.heartbeat_sent_at.is_none() || (link.alive && link.awaits_answer())
+}
+
+/// The longest round trip that heartbeats must make up for. A wait for a processor is left out, since more of them
+/// would only lengthen that (journal 9202).
+fn longest_path(net: &Net) -> Duration {
+    let skips_rounds = net.budget.stride() > 1;
+    let path = |link: &Link| match skips_rounds || link.heartbeat.skips > 0 {
+        true => link.least_distance(),
+        false => link.distance(),
+    };
+    net.neighbours.iter().map(|&id| path(&net[id])).max().unwrap_or_default()
 }
 
 impl Neighbourhood {
@@ -58,7 +71,7 @@ impl Neighbourhood {
         }
         let (now, net) = (cx.net.now, &mut cx.net);
         let silent_pause = net.duration(timeouts::RETRY_SILENT_LINK);
-        let longest = net.neighbours.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
+        let longest = longest_path(net);
         // The median, so that a few lossy or lying neighbours do not cost every link.
         let alive = net.neighbours.iter().map(|&id| &net[id]).filter(|link| link.alive);
         let loss = quantile(alive.map(Link::loss), 0.5).unwrap_or_default();
@@ -168,5 +181,33 @@ impl Neighbourhood {
         let (.., id) = ranked.min().filter(|it| it.0 < bar)?;
         net.reassign(id, comer);
         Some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::link::quarters;
+    use crate::types::Time;
+
+    #[test]
+    fn a_wait_counts_as_part_of_a_path_unless_it_is_for_a_processor() {
+        let longest_ms = |skips| {
+            let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+            let id = net.open(PeerId([1; 32]));
+            net.neighbours.push(id);
+            for number in 0..40 {
+                let now = Time(1_000_000 + u64::from(number) * 100_000);
+                let echo =
+                    Some(quarters(Time(now.0 - if number == 0 { 200_000 } else { 400_000 })));
+                let sent = quarters(now);
+                net[id].on_heartbeat(
+                    now,
+                    Heartbeat { number, sent, echo, skips, ..Heartbeat::default() },
+                );
+            }
+            longest_path(&net).as_millis()
+        };
+        assert_eq!([longest_ms(0), longest_ms(1)], [398, 200]);
     }
 }
