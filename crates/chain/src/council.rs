@@ -333,11 +333,47 @@ pub struct Notary {
     /// For certificates, and for fast proofs, which have many more signers.
     key_sums: [KeySums; 2],
     own_votes: Option<Box<OwnVotes>>,
+    /// The latest sums that were found to be signed as they say, each by which council.
+    checked: Vec<(Arc<Council>, Arc<Sum>)>,
+}
+
+/// So many sums share a pairing at most. More would save little, and make a starved peer's turn too long.
+pub const CHECKED_TOGETHER: usize = 8;
+
+/// What a sum says was signed, and the sums of the keys in its large groups.
+struct Claim {
+    messages: [Vec<u8>; Memory::ALL.len()],
+    summed: Vec<(Signer, VoteKey)>,
+    additions: usize,
+}
+
+impl Claim {
+    fn groups<'a>(&'a self, council: &'a Council, signers: &[Signer]) -> Vec<Cosigners<'a>> {
+        Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
+            message: &self.messages[group[0].memory as usize],
+            keys: match self.summed.iter().find(|it| it.0.is_like(&group[0])) {
+                Some((_, key)) => vec![key],
+                None => group.iter().map(|signer| council.key(signer.seat)).collect(),
+            },
+            times: group[0].times,
+        }))
+    }
+
+    /// How many keys are added in all, to check those groups.
+    fn additions(&self, groups: &[Cosigners]) -> usize {
+        self.additions + groups.iter().map(|it| it.keys.len()).sum::<usize>()
+    }
+}
+
+/// How many messages these have signed.
+fn messages(signers: &[Signer]) -> u64 {
+    signers.chunk_by(|a, b| a.memory == b.memory).count() as u64
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0, key_sums: Default::default(), own_votes: None }
+        let (spent_us, key_sums, own_votes, checked) = Default::default();
+        Self { world, scheme, spent_us, key_sums, own_votes, checked }
     }
 
     /// One seat's vote.
@@ -378,24 +414,50 @@ impl Notary {
     }
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
+        let claim = self.claim(council, sum, signers);
+        let groups = claim.groups(council, signers);
+        let is_fast = signers.first().is_some_and(|it| it.memory < Memory::Sure);
+        self.spent_us += params::check_us(claim.additions(&groups))
+            + params::FURTHER_MESSAGE_US * messages(signers).saturating_sub(1) * u64::from(is_fast);
+        self.scheme.verify_with(&sum.signature, &groups, self.own_votes.as_deref())
+    }
+
+    fn claim(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> Claim {
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
         let known = &mut self.key_sums[usize::from(sum.statement.step == Step::Fast)];
         let (summed, additions) =
             known.sum(self.scheme, signers, (council.len(), |seat| council.key(seat)));
-        let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
-            message: &messages[group[0].memory as usize],
-            keys: match summed.iter().find(|it| it.0.is_like(&group[0])) {
-                Some((_, key)) => vec![key],
-                None => group.iter().map(|signer| council.key(signer.seat)).collect(),
-            },
-            times: group[0].times,
-        }));
-        let additions = groups.iter().map(|it| it.keys.len()).chain([additions]);
-        let messages = signers.chunk_by(|a, b| a.memory == b.memory).count();
-        let is_fast = signers.first().is_some_and(|it| it.memory < Memory::Sure);
-        self.spent_us += params::check_us(additions.sum())
-            + params::FURTHER_MESSAGE_US * (messages as u64).saturating_sub(1) * u64::from(is_fast);
-        self.scheme.verify_with(&sum.signature, &groups, self.own_votes.as_deref())
+        Claim { messages, summed, additions }
+    }
+
+    /// Checks the signatures of several sums in one pairing, ahead of their [judging](Self::judge). This only saves
+    /// time: if one is false, each is checked again by itself.
+    pub fn check_together<'a>(&mut self, sums: impl Iterator<Item = (&'a Term, &'a Arc<Sum>)>) {
+        let unpacked = |(term, sum): (&'a Term, &'a Arc<Sum>)| {
+            Some((&term.council, sum, sum.signers.unpack(term.council.len()).ok()?))
+        };
+        let sums = sums.filter(|it| !self.has_checked(it.0, it.1)).filter_map(unpacked);
+        let sums = Vec::from_iter(sums.take(CHECKED_TOGETHER));
+        if sums.len() < 2 {
+            return;
+        }
+        let claims = Vec::from_iter(sums.iter().map(|it| self.claim(it.0, it.1, &it.2)));
+        let (mut signed, mut additions) = (Vec::new(), 0);
+        for (claim, (council, sum, signers)) in claims.iter().zip(&sums) {
+            let groups = claim.groups(council, signers);
+            additions += claim.additions(&groups);
+            self.spent_us += params::TOGETHER_US.0 + params::TOGETHER_US.1 * messages(signers);
+            signed.push((sum.signature, groups));
+        }
+        self.spent_us += params::check_us(additions) - params::FURTHER_MESSAGE_US;
+        if self.scheme.verify_all(&signed) {
+            self.checked.extend(sums.iter().map(|it| (it.0.clone(), it.1.clone())));
+            self.checked.drain(..self.checked.len().saturating_sub(2 * CHECKED_TOGETHER));
+        }
+    }
+
+    fn has_checked(&self, term: &Term, sum: &Sum) -> bool {
+        self.checked.iter().any(|it| Arc::ptr_eq(&it.0, &term.council) && *it.1 == *sum)
     }
 
     /// Whether a sum is a certificate of a term's council.
@@ -407,7 +469,7 @@ impl Notary {
                 && statement
                     .step
                     .is_certified(council.thresholds(), council.turnout(signers.iter()))
-                && self.verify(council, sum, &signers)
+                && (self.has_checked(term, sum) || self.verify(council, sum, &signers))
         });
         let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;
         match (counts, anchor == term.anchor) {

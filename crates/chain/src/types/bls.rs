@@ -3,12 +3,13 @@
 //! The scheme is BLS12-381 with signatures in G1 and proofs of possession
 //! (draft-irtf-cfrg-bls-signature, section 3.3), as the `blst` library implements it.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_sig::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
-use blst::{MultiPoint, Pairing, blst_p2_affine};
+use blst::{MultiPoint, Pairing, blst_p1_affine, blst_p2_affine};
 use serde::{Deserialize, Serialize};
 
 const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -280,6 +281,16 @@ impl Scheme {
             Self::Insecure => Integers::verify(sum, groups),
         }
     }
+
+    /// Whether [`verify`](Self::verify) holds for each of these, at about half of the cost. It may deny true sums
+    /// in which all keys cancel.
+    pub(crate) fn verify_all(self, sums: &[(VoteSignature, Vec<Cosigners>)]) -> bool {
+        match self {
+            Self::Bls => verify_all_bls(sums).is_some(),
+            #[cfg(feature = "lab")]
+            Self::Insecure => sums.iter().all(|(sum, groups)| Integers::verify(sum, groups)),
+        }
+    }
 }
 
 fn add_points(keys: &[&VoteKey]) -> Option<AggregatePublicKey> {
@@ -303,9 +314,9 @@ fn negative(key: &PublicKey) -> blst_p2_affine {
     point.to_public_key().into()
 }
 
-fn verify_bls(sum: &VoteSignature, groups: &[Cosigners], own: Option<&OwnVotes>) -> Option<()> {
-    let own = own.filter(|own| groups.iter().all(|group| own.vote_for(group.message).is_some()));
-    let (mut pairing, mut has_keys) = (Pairing::new(true, VOTE_SUITE), false);
+/// Each message, with the sum of the keys that signed it.
+fn summed_keys<'a>(groups: &[Cosigners<'a>]) -> Option<Vec<(&'a [u8], PublicKey)>> {
+    let mut summed = Vec::new();
     for groups in groups.chunk_by(|a, b| a.message == b.message) {
         // Liars choose the times, so the work must not grow with their sum.
         let [mut total, mut at_least] = [add_points(&[])?; 2];
@@ -316,21 +327,56 @@ fn verify_bls(sum: &VoteSignature, groups: &[Cosigners], own: Option<&OwnVotes>)
             total.add_aggregate(&at_least);
         }
         // Two liars' keys may cancel, and then so do their signatures. That must not spoil the rest.
-        let key = blst_p2_affine::from(total.to_public_key());
-        if key == blst_p2_affine::default() {
-            continue;
+        let key = total.to_public_key();
+        if blst_p2_affine::from(key) != blst_p2_affine::default() {
+            summed.push((groups[0].message, key));
         }
-        has_keys = true;
+    }
+    Some(summed)
+}
+
+/// Multiplies the sums' equations, each raised to an unforeseeable weight, so that errors cannot cancel (Bellare, Garay
+/// and Rabin, 1998). They then share the squarings of their Miller loops, and one final exponentiation.
+fn verify_all_bls(sums: &[(VoteSignature, Vec<Cosigners>)]) -> Option<()> {
+    let summed: Vec<_> = sums.iter().map(|it| summed_keys(&it.1)).collect::<Option<_>>()?;
+    let mut weights = blake3::Hasher::new_derive_key("murmuration sums");
+    for ((sum, _), keys) in sums.iter().zip(&summed) {
+        weights.update(sum.0.as_flattened()).update(&(keys.len() as u64).to_le_bytes());
+        for (message, key) in keys {
+            weights.update(blake3::hash(message).as_bytes()).update(&key.compress());
+        }
+    }
+    let (mut weights, mut pairing) = (weights.finalize_xof(), Pairing::new(true, VOTE_SUITE));
+    for ((sum, _), keys) in sums.iter().zip(summed) {
+        let (sum, mut weight) = (sum.point().filter(|_| !keys.is_empty())?, [0; 16]);
+        sum.validate(true).ok()?;
+        weights.fill(&mut weight);
+        for (place, (message, key)) in keys.into_iter().enumerate() {
+            let (key, sum) = (blst_p2_affine::from(key), blst_p1_affine::from(sum));
+            let sum: &dyn Any = if place == 0 { &sum } else { &() };
+            let added =
+                pairing.mul_n_aggregate(&key, false, sum, false, &weight, 128, message, &[]);
+            (added == BLST_SUCCESS).then_some(())?;
+        }
+    }
+    pairing.commit();
+    pairing.finalverify(None).then_some(())
+}
+
+fn verify_bls(sum: &VoteSignature, groups: &[Cosigners], own: Option<&OwnVotes>) -> Option<()> {
+    let own = own.filter(|own| groups.iter().all(|group| own.vote_for(group.message).is_some()));
+    let (mut pairing, keys) = (Pairing::new(true, VOTE_SUITE), summed_keys(groups)?);
+    for &(message, key) in &keys {
+        let key = blst_p2_affine::from(key);
         if let Some(own) = own {
-            pairing.raw_aggregate(&key, &own.vote_for(groups[0].message)?.into());
-        } else if pairing.aggregate(&key, false, &(), false, groups[0].message, &[]) != BLST_SUCCESS
-        {
+            pairing.raw_aggregate(&key, &own.vote_for(message)?.into());
+        } else if pairing.aggregate(&key, false, &(), false, message, &[]) != BLST_SUCCESS {
             return None;
         }
     }
     let sum = sum.point()?;
     // If all the keys cancel, the true sum is the point at infinity.
-    if !has_keys {
+    if keys.is_empty() {
         let infinity = Signature::uncompress(&[&[0xc0][..], &[0; 47]].concat()).ok()?;
         return (sum == infinity && !groups.is_empty()).then_some(());
     }
@@ -407,6 +453,8 @@ mod tests {
             })
         });
         let verdict = Scheme::Bls.verify(sum, groups);
+        let copy = groups.iter().map(|it| Cosigners { keys: it.keys.clone(), ..*it }).collect();
+        assert!(verdict || !Scheme::Bls.verify_all(&[(*sum, copy)]));
         for own in &*CHECKERS {
             assert_eq!(Scheme::Bls.verify_with(sum, groups, own.as_deref()), verdict);
         }
@@ -433,6 +481,29 @@ mod tests {
         assert!(!holds(&[(b"x", a, 1), (b"x", b, 2), (b"x", c, 1)]));
         assert!(!holds(&[(b"x", a, 1), (b"x", b, 2)]));
         assert!(!holds(&[]));
+    }
+
+    #[test]
+    fn sums_hold_together_only_if_each_does_even_where_their_errors_cancel() {
+        let (scheme, secrets) = (Scheme::Bls, [1, 2].map(|byte| VoteSecret([byte; 32])));
+        let keys = secrets.map(|secret| scheme.key(&secret));
+        let messages = Vec::from_iter((0..20).map(|it| [it]));
+        let vote = |it: usize| scheme.sign(&secrets[it % 2], &messages[it]);
+        let holds = |signed: &dyn Fn(usize) -> [usize; 2]| {
+            let group = |it: usize| Cosigners {
+                message: &messages[it],
+                keys: vec![&keys[it % 2]],
+                times: 1,
+            };
+            let sum = |it| scheme.sum(signed(it).map(vote).into_iter()).unwrap();
+            let sums = (0..10).map(|it| (sum(it), vec![group(2 * it), group(2 * it + 1)]));
+            scheme.verify_all(&Vec::from_iter(sums))
+        };
+        assert!(holds(&|it| [2 * it, 2 * it + 1]));
+        for bad in 0..10 {
+            assert!(!holds(&|it| [2 * it, 2 * it + usize::from(it != bad)]));
+        }
+        assert!(!holds(&|it| [2 * it, (2 * it + 3) % 20]));
     }
 
     /// A collector passes on a sum of votes that it has checked one by one, so every such sum must hold.
@@ -492,6 +563,14 @@ mod tests {
         let groups =
             [0, 1].map(|it| Cosigners { message: texts[it], keys: vec![&keys[it]], times: 1 });
         time("check two messages", 1, || assert!(scheme.verify(&both, &groups)));
+        let one = || vec![Cosigners { message, keys: vec![&keys[0]], times: 1 }];
+        let two = || Vec::from([0, 1].map(|it| Cosigners { keys: vec![&keys[it]], ..groups[it] }));
+        for count in [2, 4, 8] {
+            let sums = Vec::from_iter((0..count).map(|_| (votes[0], one())));
+            time(&format!("check {count} together"), 1, || assert!(scheme.verify_all(&sums)));
+            let sums = Vec::from_iter((0..count).map(|_| (both, two())));
+            time("of two messages each", 1, || assert!(scheme.verify_all(&sums)));
+        }
         for signers in [1, 130, 1201] {
             let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
             let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::council::round::OpenRound;
 use crate::replica::Replica;
 use crate::timeouts;
-use crate::types::PeerId;
+use crate::types::{PeerId, Round};
 
 /// So many certificates can wait for a tick. Any more are checked at once.
 const MAX_PUT_OFF: usize = 256;
@@ -56,9 +56,26 @@ impl Voting {
         may_wait
     }
 
-    /// Those certificates, with the proofs first.
-    pub fn take_put_off(&mut self) -> Vec<((PeerId, bool), Arc<Sum>)> {
+    /// Those certificates, with the proofs first. One proof of each round has been checked together with the others.
+    pub fn take_put_off(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+    ) -> Vec<((PeerId, bool), Arc<Sum>)> {
         self.put_off.sort_by_key(|(_, sum)| !sum.statement.seals());
+        let (ledger, mut proofs) = (replica.ledger(), Vec::<(Round, _)>::new());
+        for ((from, _), sum) in self.put_off.iter().filter(|it| it.1.statement.seals()) {
+            let is_lacked = |&it: &Round| replica.window().open(it).is_some_and(|it| it.lacks(sum));
+            // Only a member can spoil the check, and only once.
+            if let Some(round) = sum.statement.rounds().find(is_lacked)
+                && proofs.iter().all(|it| it.0 != round)
+                && ledger.roster.find(*from).is_some()
+                && !self.is_banned(*from)
+            {
+                proofs.push((round, sum));
+            }
+        }
+        cx.notary.check_together(proofs.into_iter().map(|(round, sum)| (ledger.term(round), sum)));
         std::mem::take(&mut self.put_off)
     }
 }
