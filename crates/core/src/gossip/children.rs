@@ -78,11 +78,6 @@ pub(crate) fn largest_stream(net: &Net) -> f64 {
     mean_uplink(net) / LEAST_STREAMS
 }
 
-/// Whether this peer waits for the processor for as long as a hop takes, and most others do not.
-pub(crate) fn is_starved(net: &Net) -> bool {
-    net.budget.turns(4) > net.round && net.most_have_time()
-}
-
 impl Children {
     pub fn is_empty(&self) -> bool {
         self.served.is_empty()
@@ -131,7 +126,7 @@ impl Children {
         let is_hub = ledger.shifts().any(|it| it.has_ingress() && it.is_hub(me));
         // What a hub does not push to a peer with random ports, it or another carries there as a relay, at a higher cost.
         let is_last_resort = is_hub && !self.is_feeder;
-        let streams = if is_behind || net.is_leaf || is_starved(net) {
+        let streams = if is_behind || net.is_leaf {
             0.0
         } else if is_last_resort {
             let given = net.uplink.capped_bytes_per_s() * HUBS_SHARE * net.uplink.duty().1;

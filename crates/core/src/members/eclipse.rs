@@ -50,7 +50,9 @@ impl EclipseGuard {
         let ahead = guests().filter(|link| link.alive && link.heartbeat.head > far).count();
         // A gang that fills the guests' places keeps the witnesses out.
         let is_besieged = guests().count() >= MAX_GUESTS;
-        let has_sign = is_suspect(me) || is_hindered || ahead >= WITNESSES || is_besieged;
+        // A starved peer is hindered and behind through no fault of its neighbours, and has no time for new ones.
+        let lags = (is_hindered || ahead >= WITNESSES) && !net.is_starved();
+        let has_sign = is_suspect(me) || lags || is_besieged;
         // While the signs last it keeps drawing new samples, since one may be unlucky.
         self.fallback.take_if(|(_, until)| *until <= net.now);
         if has_sign && self.fallback.is_none() {

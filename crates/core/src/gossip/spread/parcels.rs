@@ -11,7 +11,6 @@ use crate::chain::parcel::{
 use crate::context::Context;
 use crate::council::draft;
 use crate::council::suggestion::{attempt_of, suggesters};
-use crate::gossip::children::is_starved;
 use crate::gossip::pool::{Novelty, Pool};
 use crate::gossip::push::{Ball, Gossip};
 use crate::net::link::LinkId;
@@ -243,7 +242,7 @@ impl Spread {
             // A publisher that the hubs have failed gossips its parcels, well ahead of their round.
             if ahead >= net.round * WATCHED_ROUNDS && !name.is_suggestion() {
                 if is_hub
-                    && draft::is_watched(&parcel.hash, cx.sample_seed, council, is_starved(net))
+                    && draft::is_watched(&parcel.hash, cx.sample_seed, council, net.is_starved())
                 {
                     open.admissions.admit(parcel, None);
                 }

@@ -54,7 +54,10 @@ impl Neighbourhood {
         let pause = if cx.is_busy() || said_busy {
             let paced = net.uplink.time_to_send(UPLINK_PARTS * HEARTBEAT_BYTES * links);
             let paced = paced.max(net.round + net.budget.slack());
-            paced.min(net.round * 2).max(net.budget.turns(2))
+            // One that alone is starved must be heard well before it would be accused.
+            let most =
+                if net.is_starved() { net.duration(timeouts::HEAR_STARVED) } else { Duration::MAX };
+            paced.min(net.round * 2).max(net.budget.turns(2).min(most))
         } else {
             // More links heartbeat less often.
             let links = links.clamp(NEIGHBOURS, FULL_MESH) as u32;

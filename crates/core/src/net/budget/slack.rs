@@ -38,6 +38,8 @@ pub(crate) struct Slack {
     usual: Duration,
     /// By how much this peer's delay exceeds the usual voter's.
     pub slowness: Duration,
+    /// Whether it is over twice that voter's, and by more than jitter explains.
+    pub is_outlier: bool,
 }
 
 impl Slack {
@@ -53,6 +55,8 @@ impl Slack {
         [self.per_hop, self.usual] =
             [self.delay, usual].map(|it| it.saturating_sub(allowed).min(round * MOST_ROUNDS));
         self.slowness = self.delay.saturating_sub(usual + DELAY_UNIT);
+        // A heartbeat can give only so long a delay, which all peers of a starved world exceed.
+        self.is_outlier = unpack_delay(self.packed_delay()) > 2 * usual + allowed;
     }
 
     /// Whether the world as a whole is slow, and not just some of its machines.
