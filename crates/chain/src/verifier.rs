@@ -10,7 +10,7 @@ use crate::council::Notary;
 use crate::ledger::Ledger;
 use crate::memo::Shared;
 use crate::params::SIGNATURE_US;
-use crate::parcel::ParcelSet;
+use crate::parcel::{Parcel, ParcelSet};
 use crate::proof::{Proof, Sealed, Unproved};
 use crate::sum::Sum;
 
@@ -26,10 +26,21 @@ impl Verifier {
     /// publisher's signature.
     pub fn check(
         &mut self,
-        (notary, shared): (&mut Notary, &Shared),
+        checkers: (&mut Notary, &Shared),
         ledger: &Ledger,
         parcels: impl Iterator<Item = Bytes>,
         proof: Option<&Arc<Sum>>,
+    ) -> Result<Sealed, Unproved> {
+        self.check_knowing(checkers, ledger, (parcels, proof), (None, |_| false))
+    }
+
+    /// The same for a caller that may have a `known` proof of that round, and has checked some parcels in it.
+    pub fn check_knowing(
+        &mut self,
+        (notary, shared): (&mut Notary, &Shared),
+        ledger: &Ledger,
+        (parcels, proof): (impl Iterator<Item = Bytes>, Option<&Arc<Sum>>),
+        (known, is_checked): (Option<&Proof>, impl Fn(&Parcel) -> bool),
     ) -> Result<Sealed, Unproved> {
         let parcels: Option<Vec<_>> = parcels.map(|bytes| ledger.parse(bytes)).collect();
         let set = Arc::new(ParcelSet::from(parcels.ok_or(Unproved::False)?));
@@ -41,12 +52,16 @@ impl Verifier {
             it.statement.digest_in(round) == set.digest() && !ledger.is_recovering()
         };
         let sum = proof.filter(fits).ok_or(Unproved::False)?;
-        let proof = match &self.last {
-            Some(last) if last.sum() == sum && last.would_seal(round) => last.clone(),
-            _ => notary.prove(ledger.term(round), round, sum)?,
+        let last = self.last.as_ref().filter(|it| it.sum() == sum);
+        let known = known.filter(|it| it.statement == sum.statement);
+        let proof = match last.or(known).filter(|it| it.would_seal(round)) {
+            Some(proof) => proof.clone(),
+            None => notary.prove(ledger.term(round), round, sum)?,
         };
-        notary.spent_us += SIGNATURE_US * set.parcels().len() as u64;
-        if !shared.verify_set(&ledger.scope(round), &set) {
+        let new = Vec::from_iter(set.parcels().iter().filter(|it| !is_checked(it)).cloned());
+        let new = if new.len() == set.parcels().len() { set.clone() } else { Arc::new(new.into()) };
+        notary.spent_us += SIGNATURE_US * new.parcels().len() as u64;
+        if !shared.verify_set(&ledger.scope(round), &new) {
             return Err(Unproved::False);
         }
         self.last = Some(proof.clone());
@@ -58,7 +73,7 @@ impl Verifier {
 mod tests {
     use super::*;
     use crate::change::Slot;
-    use crate::parcel::{Header, Item, Parcel, ParcelId};
+    use crate::parcel::{Header, Item, ParcelId};
     use crate::sum::{Signer, Span, Statement};
     use crate::types::{Contact, Identity, Round, Scheme, World};
     use crate::vote::{Memory, Step};

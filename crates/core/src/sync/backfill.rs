@@ -360,7 +360,8 @@ impl Job {
         while tip.head < end.round
             && cx.notary.spent_us < enough_us
             && !is_astray
-            && let Some((server, checked)) = rounds.check_next(tip, &mut cx.notary, &cx.shared)
+            && let Some((server, checked)) =
+                rounds.check_next((tip, None), &mut cx.notary, &cx.shared)
         {
             match checked {
                 Ok(sealed) => {

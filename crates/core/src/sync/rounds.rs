@@ -6,12 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::council::Notary;
+use crate::chain::council::{CHECKED_TOGETHER, Notary};
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
+use crate::chain::parcel::Parcel;
 use crate::chain::proof::{Sealed, Unproved};
 use crate::chain::sum::Sum;
 use crate::chain::verifier::Verifier;
+use crate::council::window::Window;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::store::record::Record;
@@ -105,6 +107,8 @@ pub(super) struct Rounds {
     /// The size of the rounds that came last.
     round_bytes: u64,
     verifier: Verifier,
+    /// The proofs up to this round have had their one check together.
+    checked_through: Round,
     /// Who sent the round that was checked last.
     pub last_server: Option<PeerId>,
 }
@@ -116,6 +120,7 @@ impl Default for Rounds {
             held_bytes: 0,
             round_bytes: FIRST_ROUND_BYTES,
             verifier: Verifier::default(),
+            checked_through: Round(0),
             last_server: None,
         }
     }
@@ -152,6 +157,23 @@ impl Rounds {
 
     /// Asks for the rounds that are neither here nor on their way, as far as there is room.
     pub fn order(&self, net: &mut Net, fetcher: &mut Fetcher, after: Round, through: Round) {
+        self.order_beside(net, fetcher, (after, through), None);
+    }
+
+    /// The same, without those that a `window` has whole.
+    pub fn order_beside(
+        &self,
+        net: &mut Net,
+        fetcher: &mut Fetcher,
+        (after, through): (Round, Round),
+        window: Option<&Window>,
+    ) {
+        let is_whole = |round| {
+            window
+                .and_then(|it| it.open(round)?.outcome())
+                .is_some_and(|it| !it.parcels().is_empty())
+                && round > after + 1
+        };
         let through =
             through.min(after + (AHEAD_BYTES / self.round_bytes).clamp(1, MAX_AHEAD_ROUNDS));
         // Every server gets a share, since quiet rounds say nothing about those that follow.
@@ -161,8 +183,9 @@ impl Rounds {
         let mut round = after + 1;
         while round <= through && (round == after + 1 || self.held_bytes < AHEAD_BYTES) {
             let rounds = (round.0..=through.0).take(most).map(Round);
-            let count =
-                rounds.take_while(|&it| !self.has(it) && !fetcher.brings(it)).count() as u16;
+            let count = rounds
+                .take_while(|&it| !self.has(it) && !fetcher.brings(it) && !is_whole(it))
+                .count() as u16;
             if count > 0 && !fetcher.order(net, Object::Sets(round, count)) {
                 return;
             }
@@ -170,10 +193,11 @@ impl Rounds {
         }
     }
 
-    /// Checks the round after the ledger's head, if it is here, and says who sent it.
+    /// Checks the round after the ledger's head, if it is here, and says who sent it. What a `window`
+    /// of that ledger holds is not checked again.
     pub fn check_next(
         &mut self,
-        ledger: &Ledger,
+        (ledger, window): (&Ledger, Option<&Window>),
         notary: &mut Notary,
         shared: &Shared,
     ) -> Option<(PeerId, Result<Sealed, Unproved>)> {
@@ -181,10 +205,42 @@ impl Rounds {
         while let Some(&old) = self.served.keys().next().filter(|&&first| first < round) {
             self.remove(old);
         }
+        let window = window.filter(|_| ledger.term(round).council.is_large());
+        if self.has(round) && round > self.checked_through && ledger.term(round).council.is_large()
+        {
+            self.check_proofs_ahead((ledger, window), notary);
+        }
         let (server, ServedRound { parcels, proof }) = self.remove(round)?;
         self.last_server = Some(server);
-        let parcels = parcels.into_iter().map(|it| it.0);
-        Some((server, self.verifier.check((notary, shared), ledger, parcels, proof.as_ref())))
+        let served = (parcels.into_iter().map(|it| it.0), proof.as_ref());
+        let pool = window.and_then(|it| it.open(round)).map(|it| &it.pool);
+        let is_pooled = |parcel: &Parcel| {
+            let mut versions = pool.iter().flat_map(|it| it.versions(parcel.header.name));
+            versions.any(|it| (it.author, &it.bytes) == (parcel.author, &parcel.bytes))
+        };
+        let known = (window.and_then(|it| it.proof(round)), is_pooled);
+        Some((server, self.verifier.check_knowing((notary, shared), ledger, served, known)))
+    }
+
+    /// Has the next few proofs that are here checked together. The ledger knows the councils of a window of rounds.
+    fn check_proofs_ahead(
+        &mut self,
+        (ledger, window): (&Ledger, Option<&Window>),
+        notary: &mut Notary,
+    ) {
+        let mut proofs = Vec::new();
+        for (&round, (_, served)) in self.served.range(..=ledger.head + WINDOW) {
+            if proofs.len() == CHECKED_TOGETHER {
+                break;
+            }
+            // A proof of several rounds is checked in its first.
+            let is_new = |it: &&Arc<Sum>| {
+                it.statement.round == round && window.is_none_or(|own| own.proof(round).is_none())
+            };
+            proofs.extend(served.proof.as_ref().filter(is_new).map(|it| (ledger.term(round), it)));
+            self.checked_through = round;
+        }
+        notary.check_together(proofs.into_iter());
     }
 }
 

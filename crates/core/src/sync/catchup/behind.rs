@@ -148,10 +148,10 @@ impl Catchup {
         }
     }
 
-    /// Whether a replay is under way, and the downlink has no room for a second copy of its rounds.
+    /// Whether a replay is under way, and the downlink or the processor has no room for a second copy of its rounds.
     pub fn relies_on_replay(&self, net: &Net, replica: &Replica) -> bool {
         let is_far = replica.head_elsewhere() > replica.ledger().head + SWAMPED_REACH;
-        self.is_busy() && net.is_swamped() && is_far
+        self.is_busy() && (net.is_swamped() || net.is_starved()) && is_far
     }
 
     /// A replay has moved the head to this round.
