@@ -7,10 +7,13 @@ use crate::chain::parcel::ParcelSet;
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::params;
+use crate::types::PeerId;
 use crate::vote::Digest;
 
 /// How many of the links that sent a proof are remembered as having its set.
 const MAX_HOLDERS: usize = 8;
+/// A publisher guesses at up to so many of its parcels that a round has left out.
+const MAX_LEFT_OUT: usize = 32;
 
 impl OpenRound {
     /// Works toward having a set, and returns it once it is here. `holders` may have it.
@@ -63,6 +66,25 @@ impl OpenRound {
         let is_swamped = net.is_swamped() && !(net.has_hubs && net.budget.follows_a_pause());
         if !here && self.pool.awaited() <= params::HEDGED_PARCELS && !is_swamped {
             self.repair.hedge(net, digest, &holders, members);
+        }
+    }
+
+    /// Sees whether the sealed set is all that has come but the last few parcels of this peer's own. Those of a starved
+    /// peer are often late, and to ask for the list would take it two turns.
+    pub fn try_without_own(&mut self, me: PeerId) {
+        let Some(digest) = self.sealed().filter(|_| self.outcome().is_none()) else { return };
+        if self.pool.kept().all(|it| it.author != me) {
+            return;
+        }
+        let mut parcels = self.pool.snapshot().parcels().to_vec();
+        let mut hashes = Vec::from_iter(parcels.iter().map(|it| it.hash));
+        for _ in 0..MAX_LEFT_OUT {
+            let Some(last) = parcels.iter().rposition(|it| it.author == me) else { return };
+            _ = (parcels.remove(last), hashes.remove(last));
+            if ParcelSet::digest_of(&hashes) == digest {
+                self.repair.keep(Arc::new(parcels.into()));
+                return;
+            }
         }
     }
 

@@ -251,6 +251,9 @@ impl Outlook {
 
     /// Works toward the set of a round that is sealed.
     fn repair(&self, cx: &mut Context, ledger: &Ledger, catchup: &Catchup, open: &mut OpenRound) {
+        if cx.net.is_starved() {
+            open.try_without_own(cx.me);
+        }
         if self.relies_on_replay {
             open.await_set(&mut cx.net);
         } else if open.round <= ledger.head + FOLLOW_ROUNDS || !catchup.is_busy() {
