@@ -338,7 +338,7 @@ pub struct Notary {
 }
 
 /// So many sums share a pairing at most. More would save little, and make a starved peer's turn too long.
-pub const CHECKED_TOGETHER: usize = 8;
+pub const CHECKED_TOGETHER: usize = 12;
 
 /// What a sum says was signed, and the sums of the keys in its large groups.
 struct Claim {

@@ -396,7 +396,7 @@ impl Job {
         }
         let next = tip.head + 1;
         self.fetcher.cancel(|it| matches!(it, Object::Sets(from, n) if from + n.into() <= next));
-        rounds.order(&mut cx.net, &mut self.fetcher, tip.head, end.round);
+        rounds.order(&mut cx.net, &mut self.fetcher, (tip.head, end.round), |_| false);
         let has_hope = rounds.has(next)
             || self.fetcher.brings(next)
             || self.fetcher.can_supply(Object::Sets(next, 1));

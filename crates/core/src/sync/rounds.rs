@@ -155,25 +155,14 @@ impl Rounds {
         self.served.contains_key(&round)
     }
 
-    /// Asks for the rounds that are neither here nor on their way, as far as there is room.
-    pub fn order(&self, net: &mut Net, fetcher: &mut Fetcher, after: Round, through: Round) {
-        self.order_beside(net, fetcher, (after, through), None);
-    }
-
-    /// The same, without those that a `window` has whole.
-    pub fn order_beside(
+    /// Asks for the rounds that are neither here nor on their way, as far as there is room, and for none that `is_spared`.
+    pub fn order(
         &self,
         net: &mut Net,
         fetcher: &mut Fetcher,
         (after, through): (Round, Round),
-        window: Option<&Window>,
+        is_spared: impl Fn(Round) -> bool,
     ) {
-        let is_whole = |round| {
-            window
-                .and_then(|it| it.open(round)?.outcome())
-                .is_some_and(|it| !it.parcels().is_empty())
-                && round > after + 1
-        };
         let through =
             through.min(after + (AHEAD_BYTES / self.round_bytes).clamp(1, MAX_AHEAD_ROUNDS));
         // Every server gets a share, since quiet rounds say nothing about those that follow.
@@ -184,7 +173,7 @@ impl Rounds {
         while round <= through && (round == after + 1 || self.held_bytes < AHEAD_BYTES) {
             let rounds = (round.0..=through.0).take(most).map(Round);
             let count = rounds
-                .take_while(|&it| !self.has(it) && !fetcher.brings(it) && !is_whole(it))
+                .take_while(|&it| !self.has(it) && !fetcher.brings(it) && !is_spared(it))
                 .count() as u16;
             if count > 0 && !fetcher.order(net, Object::Sets(round, count)) {
                 return;

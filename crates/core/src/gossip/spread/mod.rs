@@ -2,9 +2,11 @@
 //!
 //! - [`parcels`] checks, keeps and serves the parcels of open rounds, which wait in [`arrivals`] for the tick.
 //! - [`proofs`] pushes and pulls proofs.
+//! - [`ahead`] keeps both for a starved peer, until their rounds open.
 //! - [`late`] reports the parcels that missed their rounds.
 //! - [`flood`] and [`equivocation`] say whose parcels go no further.
 
+mod ahead;
 mod arrivals;
 mod equivocation;
 pub(crate) mod flood;
@@ -14,6 +16,7 @@ mod proofs;
 
 use std::sync::Arc;
 
+use self::ahead::Ahead;
 use self::arrivals::Arrivals;
 use self::equivocation::Equivocators;
 use self::flood::FloodGuard;
@@ -44,6 +47,7 @@ pub(crate) struct Spread {
     flood_guard: FloodGuard,
     barred: Equivocators,
     arrivals: Arrivals,
+    pub ahead: Ahead,
     late: Late,
     /// The furthest head that a link had claimed a round ago.
     furthest_head: Round,
@@ -58,6 +62,7 @@ impl Spread {
             flood_guard: FloodGuard::default(),
             barred: Equivocators::default(),
             arrivals: Arrivals::default(),
+            ahead: Ahead::default(),
             late: Late::default(),
             furthest_head: Round(0),
         }
