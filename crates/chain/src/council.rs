@@ -449,7 +449,7 @@ impl Notary {
             self.spent_us += params::TOGETHER_US.0 + params::TOGETHER_US.1 * messages(signers);
             signed.push((sum.signature, groups));
         }
-        self.spent_us += params::check_us(additions) - params::FURTHER_MESSAGE_US;
+        self.spent_us += params::check_together_us(additions);
         if self.scheme.verify_all(&signed) {
             self.checked.extend(sums.iter().map(|it| (it.0.clone(), it.1.clone())));
             self.checked.drain(..self.checked.len().saturating_sub(2 * CHECKED_TOGETHER));
