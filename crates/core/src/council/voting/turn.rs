@@ -7,6 +7,7 @@ use super::Voting;
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::council::ballot;
+use crate::council::draft::REPORT_SLACKS;
 use crate::council::round::{Circumstances, OpenRound};
 use crate::council::window::Window;
 use crate::gossip::spread::Spread;
@@ -162,7 +163,9 @@ impl Voting {
             it.has_substance() || it.ended.is_some() || it.certificates().next().is_some()
         };
         // A hub that answers may be waiting for reports, and a vote for this seat's own pool would split the seats.
-        let for_reports = net.duration(timeouts::LATE_REPORTS) + net.round + 2 * net.budget.slack();
+        let for_reports = net.duration(timeouts::LATE_REPORTS)
+            + net.round
+            + (REPORT_SLACKS - 1) * net.budget.slack();
         let hubs = &self.exchange.hubs;
         Outlook {
             current,
