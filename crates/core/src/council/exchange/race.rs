@@ -10,7 +10,8 @@
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
 //! Only the last can lose time, and it ends with the first round that does. Only the second is more work than two
-//! votes, so a crowded world takes the first in its place. Journals 5001 and 6101 have the runs.
+//! votes, so a crowded world does without it. That takes the last pace while few seats were missing, since a second vote
+//! costs it more than a wait in vain. Journals 5001, 6101 and 9003 have the runs.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::chain::council::{Notary, Term};
 use crate::chain::sum::{Statement, Sum};
 use crate::net::Net;
 use crate::params::WINDOW;
-use crate::types::{PeerId, Time};
+use crate::types::{PeerId, Round, Time};
 use crate::vote::{Memory, Step};
 use crate::wire::Message;
 
@@ -29,8 +30,6 @@ const MISSED_OF_EIGHT: u32 = 2;
 /// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
 /// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
 const PROBATION_ROUNDS: [u32; 2] = [16, 128];
-/// A crowded world has more to gain, and waits only until seats hold their sets again after a contested round.
-const CROWDED_PROBATION_ROUNDS: u32 = WINDOW as u32;
 /// Seats are asked to hold their sets at least so many rounds before that.
 const NOTICE_ROUNDS: u32 = 6;
 /// Backers are punctual if they follow a quorum no later than they lately have, plus this share of a round.
@@ -53,11 +52,24 @@ pub(super) struct Record {
     probation: u32,
     /// The longest that those have lately taken after a quorum.
     lag: Duration,
+    /// No seat holds a set before this round, since one was contested.
+    holds_from: Round,
 }
 
 impl Default for Record {
     fn default() -> Self {
-        Self { missed: 0, probation: PROBATION_ROUNDS[0], lag: Duration::ZERO }
+        Self {
+            missed: 0,
+            probation: PROBATION_ROUNDS[0],
+            lag: Duration::ZERO,
+            holds_from: Round(0),
+        }
+    }
+}
+
+impl Record {
+    fn has_missed_few(&self) -> bool {
+        self.missed.count_ones() <= MISSED_OF_EIGHT
     }
 }
 
@@ -111,7 +123,8 @@ impl Count {
         }
         let waits = |rounds: f64| net.round.mul_f64(rounds) + net.budget.slack();
         let patience = (record.lag + waits(LAG_MARGIN_ROUNDS)).min(waits(LONGEST_PATIENCE_ROUNDS));
-        let deadline = (record.probation == 0 && !self.certified).then(|| net.now + patience);
+        let may_keep = record.probation == 0 && record.has_missed_few() && !self.certified;
+        let deadline = may_keep.then(|| net.now + patience);
         let begun = Race { began: net.now, has_backers: false, deadline, is_over: false };
         let race = self.race.get_or_insert(begun);
         if backers >= thresholds.fast_quorum() && !std::mem::replace(&mut race.has_backers, true) {
@@ -151,6 +164,7 @@ impl Exchange {
         let record = &mut self.record;
         if proof.attempt > 0 {
             (record.missed, record.probation) = (u8::MAX, PROBATION_ROUNDS[1]);
+            record.holds_from = record.holds_from.max(proof.round + WINDOW);
         } else if let Some(race) = count.and_then(|it| it.race.as_mut()) {
             let is_missed = !race.has_backers && proof.step != Step::Fast;
             record.missed = record.missed << 1 | u8::from(is_missed);
@@ -160,7 +174,7 @@ impl Exchange {
             race.is_over = true;
         }
         if net.budget.is_crowded() {
-            record.probation = record.probation.min(CROWDED_PROBATION_ROUNDS);
+            record.probation = record.holds_from.since(proof.last_round()) as u32;
         }
         if term.has_fast_proofs() && term.council.has_ingress() {
             let word = Message::Hold(self.asks_to_hold(net));
@@ -172,8 +186,7 @@ impl Exchange {
 
     /// Whether it wants its seats to hold their sets.
     pub fn asks_to_hold(&self, net: &Net) -> bool {
-        let Record { missed, probation, .. } = self.record;
-        missed.count_ones() <= MISSED_OF_EIGHT
-            && (!net.budget.is_crowded() || probation <= NOTICE_ROUNDS)
+        self.record.has_missed_few()
+            && (!net.budget.is_crowded() || self.record.probation <= NOTICE_ROUNDS)
     }
 }
