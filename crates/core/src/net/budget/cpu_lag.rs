@@ -52,16 +52,15 @@ impl Default for CpuLag {
 
 impl CpuLag {
     /// Takes a tick that came `late`, and `apart` from the one before, with rounds `unsealed`.
-    pub fn note(&mut self, late: Duration, apart: Duration, unsealed: u64, is_spent: bool) {
+    pub fn note(&mut self, late: Duration, apart: Duration, unsealed: u64) {
         let late = late.saturating_sub(PUNCTUAL).min(4 * self.wait + SURPRISE);
-        if late.is_zero() && self.wait.is_zero() && self.pressure == 0.0 && !is_spent {
+        if late.is_zero() && self.wait.is_zero() && self.pressure == 0.0 {
             return;
         }
         let weight = apart.div_duration_f64(MEMORY).min(0.25);
         let wait_us = self.wait.as_micros() as f64 * (1.0 - weight);
         self.wait = Duration::from_micros(wait_us as u64) + late.mul_f64(weight);
-        let behind =
-            if self.is_felt() || is_spent { unsealed.saturating_sub(EASY_ROUNDS) } else { 0 };
+        let behind = if self.is_felt() { unsealed.saturating_sub(EASY_ROUNDS) } else { 0 };
         let aim = (behind as f64 / (WINDOW - EASY_ROUNDS) as f64).min(1.0);
         self.pressure += (aim - self.pressure) * weight / 2.0;
         if aim == 0.0 && self.pressure < 0.01 {
