@@ -190,3 +190,27 @@ impl Exchange {
             && (!net.budget.is_crowded() || self.record.probation <= NOTICE_ROUNDS)
     }
 }
+
+#[cfg(all(test, feature = "lab"))]
+mod tests {
+    use super::*;
+    use crate::chain::ledger::Ledger;
+    use crate::chain::parcel::ParcelSet;
+    use crate::chain::sum::Span;
+
+    #[test]
+    fn a_crowded_world_has_no_probation_but_while_its_seats_hold_no_sets_after_a_contest() {
+        let (ledger, mut exchange) = (Ledger::of(70), Exchange::new(PeerId([0; 32])));
+        let (term, mut net) =
+            (ledger.term(Round(1)), Net::new(Time(0), Duration::from_millis(100), 0));
+        net.budget.review_interval(&[(0, u8::MAX)], Duration::ZERO, (1e3, 1e6));
+        let probations = [(4, 0), (8, 1), (36, 0), (40, 0)].map(|(round, attempt)| {
+            let (span, step, digest) = (Span::ONE, Step::Precommit, ParcelSet::EMPTY);
+            let proof =
+                Statement { round: Round(round), span, attempt, step, digest, anchor: term.anchor };
+            exchange.end_race(&net, term, proof, &[]);
+            exchange.record.probation
+        });
+        assert_eq!(probations, [0, 32, 4, 0]);
+    }
+}
