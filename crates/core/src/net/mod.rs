@@ -11,7 +11,7 @@ pub(crate) mod poll;
 pub(crate) mod probe;
 pub(crate) mod rate_limit;
 mod score;
-pub(crate) mod starvation;
+mod starvation;
 pub(crate) mod uplink;
 
 pub(crate) use self::links::Net;

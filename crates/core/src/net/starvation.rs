@@ -14,11 +14,6 @@ const STARVED_ROUNDS: (u32, u32) = (8, 300);
 /// Neither lateness nor distance makes a parent this many rounds worse than another, but failing to push does.
 const LOYAL_ROUNDS: u32 = 6;
 
-pub(crate) fn x(c: char) -> bool {
-    static X: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BX").unwrap_or_default());
-    X.contains(c)
-}
 impl Net {
     /// Whether the others have more processor time: most say that they have enough, or its hops are far slower than theirs.
     pub fn others_have_more_time(&self) -> bool {
@@ -29,15 +24,10 @@ impl Net {
 
     /// Call this once a round.
     pub(super) fn review_starvation(&mut self) {
-        let is_in_want = self.has_hubs
-            && (self.budget.turns(4) > self.round
-                || (x('q') && self.budget.queue() * 5 > self.round))
-            && self.others_have_more_time();
+        let is_in_want =
+            self.has_hubs && self.budget.turns(4) > self.round && self.others_have_more_time();
         self.starved_rounds = match is_in_want {
             true => STARVED_ROUNDS.1.min(self.starved_rounds + STARVED_ROUNDS.0),
-            false if x('k') && self.budget.is_short_of_time() && self.others_have_more_time() => {
-                self.starved_rounds
-            }
             false => self.starved_rounds.saturating_sub(1),
         };
         // Its other heartbeats may be so far apart that a parent would give it up.
@@ -67,10 +57,6 @@ impl Net {
     pub fn is_straggler(&self) -> bool {
         let bound = self.round.max(unpack_delay(self.budget.report().0)) / 2;
         let is_slow = |it: &&Link| !it.alive || unpack_delay(it.heartbeat.delay) > bound;
-        if x('a') {
-            return self.is_starved()
-                && 5 * self.witnesses().filter(is_slow).count() < 2 * self.witnesses().count();
-        }
         self.budget.turns(1) > self.round / 2
             && 4 * self.witnesses().filter(is_slow).count() < self.witnesses().count()
     }
