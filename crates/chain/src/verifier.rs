@@ -136,4 +136,40 @@ mod tests {
         assert_eq!(block.events()[0].payload, "real");
         assert_eq!(check(&ledger, &real, Some(proof)).err(), Some(Unproved::False));
     }
+
+    #[test]
+    fn what_is_known_is_not_checked_again_and_vouches_for_nothing_else() {
+        let (ledger, shared) = (ledger(), Shared::default());
+        let mut notary = Notary::new(ledger.world, Scheme::Bls);
+        let [real, forged] = [0, 1].map(|signer| parcel(&ledger, signer, b"real"));
+        let known = Proof::of(&vote(&ledger, 0, &real, |_| {}));
+        let mut check = |parcel: &Bytes, signer| {
+            let (proof, spent_us) = (vote(&ledger, signer, parcel, |_| {}), notary.spent_us);
+            let served = ([parcel.clone()].into_iter(), Some(&proof));
+            let known = (known.as_ref(), |it: &Parcel| it.bytes == real);
+            let checked =
+                Verifier::default().check_knowing((&mut notary, &shared), &ledger, served, known);
+            (checked.map(|it| it.proof), notary.spent_us > spent_us)
+        };
+        assert_eq!(check(&real, 1), (Ok(known.clone()), false));
+        assert_eq!([0, 1].map(|it| check(&forged, it).0), [const { Err(Unproved::False) }; 2]);
+    }
+
+    #[test]
+    fn proofs_that_are_checked_together_cost_less_and_hide_no_false_one() {
+        let (ledger, other) = (ledger(), ledger());
+        let (term, parcel) = (ledger.term(Round(1)), parcel(&ledger, 0, b"real"));
+        let first = vote(&ledger, 0, &parcel, |_| {});
+        let verdicts = |signer, judged_in: &Ledger| {
+            let sums = [first.clone(), vote(&ledger, signer, &parcel, |it| it.attempt = 1)];
+            let mut notary = Notary::new(ledger.world, Scheme::Bls);
+            notary.check_together(sums.iter().map(|it| (term, it)));
+            let (spent_us, term) = (notary.spent_us, judged_in.term(Round(1)));
+            let holds = sums.map(|it| notary.prove(term, Round(1), &it).is_ok());
+            (holds, notary.spent_us > spent_us)
+        };
+        assert_eq!(verdicts(0, &ledger), ([true, true], false));
+        assert_eq!(verdicts(1, &ledger), ([true, false], true));
+        assert_eq!(verdicts(0, &other), ([true, true], true));
+    }
 }

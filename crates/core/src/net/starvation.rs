@@ -42,6 +42,11 @@ impl Net {
         self.starved_rounds > 0
     }
 
+    #[cfg(all(test, feature = "lab"))]
+    pub fn starve(&mut self) {
+        self.starved_rounds = STARVED_ROUNDS.1;
+    }
+
     /// By how much more a new parent must be better, for such a peer. Its own waits pass for its parent's lag, and a
     /// change would bring it the stream twice for seconds.
     pub fn loyalty(&self) -> Duration {

@@ -62,3 +62,37 @@ impl Ahead {
         opened
     }
 }
+
+#[cfg(all(test, feature = "lab"))]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::chain::ledger::Ledger;
+    use crate::chain::parcel::{Parcel, ParcelId};
+    use crate::types::{Identity, Time};
+    use crate::wire::Slot;
+
+    #[test]
+    fn only_a_starved_peers_parent_has_parcels_kept_and_only_so_many() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        let window = Window::new(&mut net, &Ledger::of(100), PeerId([0; 32]));
+        let [parent, other] = [1, 2].map(|it| net.open(PeerId([it; 32])));
+        let (mut ahead, last) = (Ahead::default(), window.last());
+        let parcel = |round| {
+            let name = ParcelId { slot: Slot(0), index: 0 };
+            let header = Header { round, name, sequence: 0, fraction: 0 };
+            Parcel::sign(&[0; 32], &Identity::from_secret([1; 32]), header, &[]).bytes
+        };
+        let [open, next, far] = [last, last + 1, last + MOST_ROUNDS + 1].map(parcel);
+        let mut keeps = |net: &Net, from, it| ahead.keep(net, &window, from, &Frame::Ball(0, it));
+        net[parent].parent = true;
+        assert!(!keeps(&net, parent, &next));
+        net.starve();
+        assert!(!keeps(&net, other, &next));
+        assert!(!keeps(&net, parent, &open) && !keeps(&net, parent, &far));
+        let kept = (0..MOST_BYTES).take_while(|_| keeps(&net, parent, &next)).count();
+        assert!((MOST_BYTES / 2..MOST_BYTES).contains(&(kept * next.len())));
+        assert!(ahead.first() == Some(last + 1) && ahead.take_opened(&window).is_empty());
+    }
+}
