@@ -1,7 +1,7 @@
 //! When a peer heartbeats its links, and what it takes from theirs.
 //!
 //! A heartbeat repeats all that still matters, so a lost one is made good by the next. In a busy world, a
-//! link that carries parcels or their names gets one in [most rounds](needs_each_round), and the others get fewer.
+//! link that carries parcels or their names gets one each round, and the others get fewer.
 
 use std::time::Duration;
 
@@ -39,19 +39,6 @@ fn longest_path(net: &Net) -> Duration {
         false => link.distance(),
     };
     net.neighbours.iter().map(|&id| path(&net[id])).max().unwrap_or_default()
-}
-
-/// Whether a link has a role that takes a heartbeat in each round. One that only serves this peer, and has said that it
-/// does, learns nothing new from most of them. A world that skips rounds spares its processors those (journal 9202).
-fn needs_each_round(net: &Net, link: &Link) -> bool {
-    let Flags { announcing, feeding, wants_feed, .. } = link.heartbeat.flags;
-    let may_spare = net.budget.stride() > 1 && net.lag.is_some() && link.alive;
-    let waits = |role: bool, has_agreed: bool| role && !(has_agreed && may_spare);
-    link.listener
-        || link.child
-        || wants_feed
-        || waits(link.source, announcing)
-        || waits(link.parent, feeding)
 }
 
 impl Neighbourhood {
@@ -110,10 +97,11 @@ impl Neighbourhood {
             let wanted = needs_you || (link.alive && link.heartbeat.flags.needs_you);
             let too_soon = |then| !link.alive && now.since(then) < silent_pause;
 
+            let has_role = link.source || link.listener || link.parent || link.child;
             let is_slow = link.is_relayed
                 || net.is_slow_relay
                 || paced > least
-                || (saves && !needs_each_round(net, link));
+                || (saves && !has_role && !link.heartbeat.flags.wants_feed);
             let is_early = |then| is_slow && !is_owed(link) && now.since(then) < slow_pause;
             if link
                 .heartbeat_sent_at
@@ -202,25 +190,8 @@ impl Neighbourhood {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::budget::LONGEST_STRIDE;
     use crate::net::link::quarters;
     use crate::types::Time;
-
-    #[test]
-    fn only_a_world_that_skips_rounds_spares_a_parent_and_only_once_that_feeds() {
-        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
-        let id = net.open(PeerId([1; 32]));
-        (net.lag, net[id].alive, net[id].parent) = (Some(net.round), true, true);
-        net[id].heartbeat.flags.feeding = true;
-        assert!(needs_each_round(&net, &net[id]));
-        net.budget.review_interval(&[(0, u8::MAX)], Duration::ZERO, (1e3, 1e6));
-        assert_eq!(net.budget.stride(), LONGEST_STRIDE);
-        assert!(!needs_each_round(&net, &net[id]));
-        for (listener, feeding) in [(true, true), (false, false)] {
-            (net[id].listener, net[id].heartbeat.flags.feeding) = (listener, feeding);
-            assert!(needs_each_round(&net, &net[id]));
-        }
-    }
 
     #[test]
     fn a_wait_counts_as_part_of_a_path_unless_it_is_for_a_processor() {
