@@ -18,8 +18,14 @@ impl Net {
     /// Whether the others have more processor time: most say that they have enough, or its hops are far slower than theirs.
     pub fn others_have_more_time(&self) -> bool {
         let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
-        self.budget.is_outlier()
+        (self.budget.is_outlier() && self.others_serve())
             || 2 * self.witnesses().filter(has_time).count() > self.witnesses().count()
+    }
+
+    /// Whether most witnesses have said that they follow the world. Until then their figures say little, and every peer is needed.
+    fn others_serve(&self) -> bool {
+        let serving = self.witnesses().filter(|it| it.heartbeat.flags.serving).count();
+        3 * serving > 2 * self.witnesses().count()
     }
 
     /// Call this once a round.
@@ -27,6 +33,7 @@ impl Net {
         let is_in_want =
             self.has_hubs && self.budget.turns(4) > self.round && self.others_have_more_time();
         self.starved_rounds = match is_in_want {
+            _ if !self.others_serve() => 0,
             true => STARVED_ROUNDS.1.min(self.starved_rounds + STARVED_ROUNDS.0),
             false => self.starved_rounds.saturating_sub(1),
         };
@@ -60,7 +67,8 @@ impl Net {
 
     /// Whether it waits over half a round for each turn, and under a quarter of its witnesses are silent or about as slow.
     pub fn is_straggler(&self) -> bool {
-        let bound = self.round.max(unpack_delay(self.budget.report().0)) / 2;
+        let own = unpack_delay(self.budget.report().0) * self.is_starved().into();
+        let bound = self.round.max(own) / 2;
         let is_slow = |it: &&Link| !it.alive || unpack_delay(it.heartbeat.delay) > bound;
         self.budget.turns(1) > self.round / 2
             && 4 * self.witnesses().filter(is_slow).count() < self.witnesses().count()
@@ -84,7 +92,7 @@ mod tests {
             let link = &mut net[id];
             (link.alive, link.heard, link.delays) = (true, Some(Time(0)), [ms(wait_ms / 2); 2]);
             link.heartbeat.delay = (their_delay_ms / 2).min(255) as u8;
-            link.heartbeat.flags.short_of_time = true;
+            (link.heartbeat.flags.short_of_time, link.heartbeat.flags.serving) = (true, true);
         }
         (0..20).for_each(|_| turn(&mut net, ms(wait_ms)));
         net
@@ -101,6 +109,14 @@ mod tests {
             .map(|(own, theirs)| after_waits(own, theirs))
             .map(|it| (it.is_starved(), it.is_straggler()));
         assert_eq!(verdicts, [(true, true), (false, false), (false, false), (false, false)]);
+    }
+
+    #[test]
+    fn no_peer_is_starved_in_a_world_that_has_yet_to_start() {
+        let mut net = after_waits(200, 60);
+        net.links_mut().take(3).for_each(|it| it.heartbeat.flags.serving = false);
+        turn(&mut net, Duration::from_millis(200));
+        assert!(!net.is_starved() && !net.others_have_more_time());
     }
 
     #[test]
