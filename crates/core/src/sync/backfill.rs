@@ -404,7 +404,8 @@ impl Job {
         while tip.head < end.round
             && cx.notary.spent_us < enough_us
             && !is_astray
-            && let Some((server, checked)) = rounds.check_next(tip, &mut cx.notary, &cx.shared)
+            && let Some((server, checked)) =
+                rounds.check_next((tip, None), &mut cx.notary, &cx.shared)
         {
             match checked {
                 Ok(sealed) => {
@@ -440,7 +441,7 @@ impl Job {
         }
         let next = tip.head + 1;
         self.fetcher.cancel(|it| matches!(it, Object::Sets(from, n) if from + n.into() <= next));
-        rounds.order(&mut cx.net, &mut self.fetcher, tip.head, end.round);
+        rounds.order(&mut cx.net, &mut self.fetcher, (tip.head, end.round), |_| false);
         let has_hope = rounds.has(next)
             || self.fetcher.brings(next)
             || self.fetcher.can_supply(Object::Sets(next, 1));
