@@ -608,7 +608,7 @@ fn a_move_that_is_unsent_when_its_file_is_closed_outlasts_any_number_of_sessions
     outbox.push(Body::Move(r#"["p",1]"#.into())).unwrap();
     outbox.close().unwrap();
     let stored = open_file(folder.path(), None).encode();
-    reopen(&Tab::open(Some(&stored), 1, None), RUNS_KEPT + 2);
+    reopen(&Tab::open(Some(&stored), 1, None), RUNS_KEPT + 20);
 }
 
 #[test]
