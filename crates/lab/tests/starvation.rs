@@ -346,6 +346,29 @@ fn a_starved_feeder_resigns_and_keeps_up_by_a_parent() {
     assert_eq!(misses_of_two_starved("feeders"), 0);
 }
 
+/// Every peer's hops are so late that none says that it has time to spare.
+#[test]
+fn starved_feeders_give_up_their_children_and_keep_up_in_a_world_that_is_slow_itself() {
+    let text = |on: &str| {
+        let text = format!(
+            "peers = 80\nseconds = 10\ncalm_s = 4\nchurn.per_minute = 0\nnetwork.jitter_ms = 20\n\
+            [[fault]]\nname = 'starved'\nat_s = 0\n{on}\ndo.jump_wall_clock_s = 1"
+        );
+        Scenario::parse(&text).unwrap()
+    };
+    let options = Options { threads: 2, ..Options::default() };
+    let rehearsed = rehearse(text("on.roles = ['feeders']"), &options).unwrap();
+    let Target::Peers(feeders) = &rehearsed.faults[0].on else { unreachable!() };
+    let starved = feeders[feeders.len() - 6..].to_vec();
+    let scenario = text(&format!("on.peers = {starved:?}"));
+    let history = run(&scenario, &Famine { share: 0.08, starved }, options.threads);
+    let scope = Scope { group: Some("starved".into()), from_s: Some(6.0), ..Scope::default() };
+    let figures = judge(&history, &scope).figures;
+    assert!(figures.owed_pairs > 0 && figures.violations == 0);
+    assert_eq!(between(&history, 0.0, 10.0).misses, 0);
+    assert!(figures.upload.mean_ratio < 0.3, "{:?}", figures.upload);
+}
+
 #[test]
 fn a_starved_publisher_stamps_its_calls_little_further_ahead_than_the_others() {
     assert_stamps_little_further_ahead(20.0);
