@@ -56,15 +56,19 @@ impl Voting {
         may_wait
     }
 
-    /// Those certificates, with the proofs first. One proof of each round has been checked together with the others.
+    /// Those certificates, with the proofs first. A starved peer has checked one proof of each round together with
+    /// the others. Any other has too few to gain by that, and a quicker check by its own votes.
     pub fn take_put_off(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
     ) -> Vec<((PeerId, bool), Arc<Sum>)> {
         self.put_off.sort_by_key(|(_, sum)| !sum.statement.seals());
+        let is_starved = cx.net.is_starved();
         let (ledger, mut proofs) = (replica.ledger(), Vec::<(Round, _)>::new());
-        for ((from, _), sum) in self.put_off.iter().filter(|it| it.1.statement.seals()) {
+        for ((from, _), sum) in
+            self.put_off.iter().filter(|it| is_starved && it.1.statement.seals())
+        {
             let is_lacked = |&it: &Round| replica.window().open(it).is_some_and(|it| it.lacks(sum));
             // Only a member can spoil the check, and only once.
             if let Some(round) = sum.statement.rounds().find(is_lacked)
