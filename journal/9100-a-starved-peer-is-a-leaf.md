@@ -52,6 +52,23 @@ These ran in turn on 32 quiet cores, for 12 s on seeds 91101 to 91103. *Before* 
 
 The first run of 300 accepted only 99.46% of the calls afterwards, and all others 100%. In a world as overloaded, up to 6% of the peers counted as starved, for about 4 s.
 
+## A world that starts all at once
+
+The first form failed `a_starved_world_that_starts_all_at_once_becomes_live` on all three seeds. Probably its peers went by figures from before the start, and became leaves that passed on no hellos. So nobody is now starved until two thirds of its neighbours follow the world. The runs above were made before that.
+
+One seed still failed. That simulated start has two outcomes, by whether the rounds with the hellos are contested, and **the test passes by chance about four times in five.**
+
+| Build | Seeds not live in 36 s | Mean time, counting at most 41 (s) |
+|---|---|---|
+| Without 9100 to 9102 | 3 of 40 | 24.6 |
+| Every peer that is short of time checks proofs together | 9 of 110 | 25.6 |
+| **Only a starved peer does** | 2 of 40 | 24.4 |
+| The second, with all heartbeats 750 ms apart until the world has started | 10 of 98 | 23.2 |
+| The second, with hellos spread over four turns | 3 of 28 | 27.4 |
+| The second, with four times the allowance for turns in a seat's patience | 2 of 28 | 24.2 |
+
+Those rates do not differ by more than chance, so the third row cures nothing. It is kept because a peer with only two proofs waiting gains little. Slower heartbeats seemed a cure on the first 28 seeds, with no failure.
+
 ## Not taken
 
 These are in the commit "Try earlier signs of starvation, and more that a starved peer gives up". 17 of 68 peers shared one core.
@@ -65,6 +82,8 @@ These are in the commit "Try earlier signs of starvation, and more that a starve
 | Those, and a starved seat always abstains | 1,485 | |
 
 The earlier sign made 30% of an evenly overloaded world of 104 count as starved, and its p99 was 2,889 where it had been 2,228. Abstaining saved only 0.2% of a core, since a peer with more time ticks more often.
+
+**Tests.** `starved_feeders_give_up_their_children_and_keep_up_in_a_world_that_is_slow_itself` gives six feeders 8% of a core each. With 4%, which is under what that model charges for the stream, they shed their children and still fell behind. `net/starvation.rs` tests who counts as starved.
 
 ## What stands in the way
 

@@ -2,7 +2,7 @@
 
 **The problem.** Proofs took 32 to 36% of [a starved peer's](9100-a-starved-peer-is-a-leaf.md) main thread, whether it followed the world or replayed. One that replayed also checked again the proofs and parcels that gossip had brought.
 
-**The change.** A peer that is short of time already puts certificates off until its tick. It now checks up to twelve of those proofs in one equation, each raised to a 128-bit weight from a hash of them all. A replay in a large world does the same for the rounds that have come.
+**The change.** A peer that is short of time already puts certificates off until its tick. If it is starved, it now checks up to twelve of those proofs in one equation, each raised to a 128-bit weight from a hash of them all. A replay in a large world does the same for the rounds that have come.
 If the equation fails, each proof is checked by itself as before, and its sender is banned or blamed. So the longer a peer's backlog, the less each round costs. A replay also takes a proof or a parcel that the open round already holds as checked, and fetches no round that it has whole.
 
 These are the least times of `print_how_long_signatures_take`, on an AMD EPYC, in µs for each proof. A fast proof has two messages.
