@@ -20,4 +20,17 @@ The last run had [a dropped repeat](9001-admitting-what-a-slow-world-carries.md#
 
 **A split that was none.** A hub starts a timer when prevotes differ, and a certificate stopped it. With certificates kept back, one seat's stray prevote had 32 hubs call a split in a round that 306 of 312 seats agreed on. A kept certificate now stops the timer too.
 
+## Real peers
+
+These ran in turn on 32 cores of an AMD EPYC for 12 s, on seeds 90301 to 90303, without link-time optimisation. The second build adds this entry, 9002 and the last two changes of 9001. Both have the slack for a new load, and no run had a miss.
+
+| | p50 (ms) | p99 (ms) | Accepted (%) | Hung calls |
+|---|---|---|---|---|
+| 240 peers, before | 987; 718; 719 | 2,773; 1,256; 1,259 | 100 | 0 |
+| After | 676; 669; 782 | 1,257; 1,300; 1,553 | 100 | 0 |
+| 300 peers, before | 1,125; 1,033; 1,253 | 2,402; 2,077; 3,778 | 100; 100; 94.9 | 0; 0; 41 |
+| After | 909; 895; 897 | 1,977; 1,680; 2,489 | 100; 100; 99.7 | 0 |
+
+So 240 peers pass `skyreach` on two seeds of three with either build, and 300 are now under 2,000 ms on two. We did not trace the third seed, nor run 175 peers.
+
 **The price.** In a crowded world, an eighth of the seats can delay about three votes in eight by being late, each by 40 ms, the usual lag and the slack. Other worlds keep their probation, which [one test of a slow timer needs](7701-two-changes-that-failed-fault-tests.md).

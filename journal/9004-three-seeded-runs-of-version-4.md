@@ -26,4 +26,7 @@ The run has no hung call now. It had 20 contested rounds where it had 9, on one 
 | That, with [the slack for a new load](9000-slack-for-a-new-load.md) | 196; 224; 200 | Passes |
 | That, signing first after 4 rounds while the world skips none ("Try signing first sooner while the world skips no round") | 200; 232; 196 | Not run |
 
-The test has its first form of 8 s again, beside that of 20. The last row gained nothing. A publisher that is far from its hubs can still exceed 210 ms, as seed 2 does.
+Other changes then redrew the run of 8 s, which gave 220 ms. The slack is measured by heartbeats, which wait for the end of their tick, and a parcel that goes first does not. **Such a peer now allows two thirds of its slack.** That gave 196 ms, and no call was stamped again. The share is a guess, and [half showed no gain among 1,000 real peers](7202-a-thousand-real-peers-at-the-end.md).
+Taking two turns off the head start of a peer that does not yet sign first gave only 212.
+
+The test has its first form of 8 s again, beside that of 20. Signing first sooner gained nothing. A publisher that is far from its hubs can still exceed 210 ms, as seed 2 does.
