@@ -1051,3 +1051,61 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [8802](8802-slips-that-passed-the-trial.md) Ordinary slips of a migration passed the trial
 - [8803](8803-what-the-trial-still-misses.md) What the trial still gets wrong
 - [8804](8804-a-test-miscounted-the-outboxs-syncs.md) A test miscounted the outbox's syncs
+- [9000](9000-slack-for-a-new-load.md) Slack for a new load
+- [9001](9001-admitting-what-a-slow-world-carries.md) Admitting what a slow world carries
+- [9002](9002-drafts-that-wait-for-silent-hubs.md) Drafts that wait for silent hubs
+- [9003](9003-one-vote-in-a-crowded-world.md) One vote in a crowded world
+- [9004](9004-three-seeded-runs-of-version-4.md) Three seeded runs of version 4
+- [9100](9100-a-starved-peer-is-a-leaf.md) A peer that is far slower than the others does nothing for them
+- [9101](9101-proofs-in-one-pairing.md) Several proofs in one pairing, and nothing checked twice
+- [9102](9102-what-comes-beyond-the-window.md) What a parent pushes beyond the window
+- [9103](9103-a-warning-that-was-never-withdrawn.md) A warning that was never withdrawn
+- [9200](9200-what-a-peer-does-in-a-second.md) What a peer does in a second, beside the least that it could
+- [9201](9201-fewer-ticks-and-fuller-copies.md) Ticks that only glance, and fuller copies for the feeders: built and not used
+- [9202](9202-heartbeats-in-a-busy-world.md) Heartbeats in a busy world
+- [9300](9300-bundles-between-machines.md) The swarm's tunnel carries bundles
+- [9301](9301-a-peers-time-outside-the-core.md) A peer's time outside the core
+- [9302](9302-a-turn-took-only-128-calls.md) A turn took only 128 calls
+- [9400](9400-values-that-a-migration-ignores.md) The trial passed values and keys that a migration ignored
+- [9401](9401-a-skipped-migration-in-rust.md) A changed migration was still skipped in Rust, and after ABI 1
+- [9402](9402-a-value-like-pythons-tag.md) The upgrade took a player's value for one of Python's tags
+- [9403](9403-a-returning-player-heard-a-replaced-outcome.md) A returning player heard an outcome that a rescue had replaced
+- [9404](9404-two-faults-of-an-exporter-at-a-rescue.md) Two faults of an exporter at a rescue
+- [9405](9405-a-half-replaced-log.md) The state went back after a restart with half of a new log
+- [9406](9406-the-order-of-two-outboxes.md) Moves under the first topic's two names, and unsent moves at closing
+- [9407](9407-a-retry-before-its-own-round.md) A client's retry came before the round that was saved with its key
+- [9408](9408-three-wrong-answers.md) A denied key, a false `ready` and a refused page
+- [9409](9409-a-namespaces-replaced-constant.md) A namespace did not see its constant replaced
+- [9410](9410-one-key-in-timers-and-news.md) One key failed timers and news, and blinded the trial
+- [9411](9411-the-outcome-that-a-program-fails-at.md) The outcome that a program fails at
+- [9412](9412-what-stays-open-in-games.md) Faults of games that stay open, and why
+- [9413](9413-a-migration-that-no-checkpoint-shows.md) `never` of an old key, where no checkpoint shows the migration
+- [9500](9500-a-leaver-asks-who-has-its-state.md) A leaver asks who has its state
+- [9501](9501-a-header-that-was-written-again.md) A header that was written again could tear
+- [9502](9502-a-barred-peers-open-calls.md) A barred peer's open calls said `shut_down`
+- [9503](9503-false-words-to-an-operator.md) Four false words to an operator
+- [9504](9504-a-hosts-renewal-stopped-its-game.md) A host's renewal stopped its game
+- [9505](9505-whether-a-world-has-a-module.md) Whether a world has a module was guessed from files
+- [9506](9506-a-game-waited-beside-its-events.md) A game waited for a snapshot although its peer had every event
+- [9507](9507-a-holder-that-was-not-asked.md) A reader was told `lost` although a member had the events
+- [9508](9508-a-late-write-on-a-share.md) A paused peer's last write damaged its successor's log
+- [9509](9509-the-service-takes-its-files-back.md) The service takes back the files of a run as root
+- [9510](9510-a-client-at-its-gateways-hole.md) A client never got across a hole in its gateway's log
+- [9511](9511-a-replay-at-a-skipped-module.md) A replay failed at a module that its peer had skipped
+- [9512](9512-no-draw-after-a-recovery.md) No draw happened after a recovery at a guest
+- [9513](9513-a-spread-that-asked-nobody.md) A module counted as spread although nobody had been asked
+- [9514](9514-late-parcels-that-nobody-counted.md) Late parcels that nobody counted
+- [9515](9515-a-logger-that-blocks.md) A `log` logger could freeze a peer
+- [9516](9516-a-survivor-remembers-more.md) A survivor remembers more of those who left
+- [9517](9517-waits-of-history-that-stay.md) What stays open in the log and its snapshots
+- [9600](9600-bans-count-in-their-own-history.md) A discarded ban came back, and a banned key kept its account
+- [9601](9601-a-printed-ban-outlasts-more-logins.md) A printed ban outlasts 4,096 logins
+- [9602](9602-a-patch-passed-off-as-a-first-module.md) A patch could be passed off as a world's first module
+- [9603](9603-a-handover-bears-both-lists-liars.md) A handover bears the liars of both lists
+- [9604](9604-a-second-lot-for-the-first-dealers.md) The first list of dealers only signs a lot
+- [9605](9605-a-hypervisor-tells-of-a-restore.md) A hypervisor can tell a peer that it was restored
+- [9606](9606-a-names-untried-address.md) A name's untried address, and a checkpoint's limits
+- [9607](9607-what-no-design-cures.md) Holes that no design closes, and those that were left
+- [9608](9608-a-pages-key-could-be-evicted.md) A page's only key could be evicted with no word
+- [9609](9609-a-lone-voter-signs-before-it-is-replaced.md) A lone voter signs its end before anyone succeeds it
+- [9700](9700-ten-thousand-real-peers-again.md) Ten thousand real peers again

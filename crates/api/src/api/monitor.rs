@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use murmuration::{Node, Phase, Status};
+use murmuration::{Cause, Node, Phase, Status};
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, IntCounterVec, IntGauge, Opts, exponential_buckets};
@@ -134,7 +134,7 @@ impl Monitor {
             let progress = node.snapshot_progress();
             let has_grown =
                 std::mem::replace(&mut fetched, progress) != progress && progress.is_some();
-            let state = (status.phase, (status.phase == Phase::Joining).then_some(status.cause));
+            let state = news(status.phase, status.cause);
             if logged.replace(state) != Some(state)
                 || status.phase == Phase::CatchingUp
                 || has_grown
@@ -177,6 +177,11 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) {
     queue.push_back(item);
 }
 
+/// What the log tells of whenever it changes. A live peer's cause may be a warning, which must be withdrawn when it ends.
+fn news(phase: Phase, cause: Cause) -> (Phase, Option<Cause>) {
+    (phase, matches!(phase, Phase::Joining | Phase::Live).then_some(cause))
+}
+
 fn log_state(status: &Status) {
     let Status { phase: state, members, rounds_behind, .. } = status;
     let (position, reason) = (status.position.0, crate::advice::explain(status));
@@ -190,5 +195,15 @@ fn log_state(status: &Status) {
         Phase::Joining | Phase::Live | Phase::Stopped => {
             info!(%state, position, members, "{reason}")
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_is_news_when_a_live_peers_rounds_are_no_longer_late() {
+        assert_ne!(news(Phase::Live, Cause::Delayed), news(Phase::Live, Cause::Publishing));
     }
 }
