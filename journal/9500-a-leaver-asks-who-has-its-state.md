@@ -9,14 +9,12 @@
 **Fix.** Those 3 s do not run while the taker's link is silent, for up to 10 s after its last chunk. A taker that pauses and goes on counts again.
 The leaver also asks each member that stays for the outlines of the last three agreed snapshots (`sync/heirs.rs`). That is the request with which every download begins, so earlier releases answer it. If some deny and none has one, the leave ends with `OnlyHolder`.
 
-**A false alarm in the first try.** The script of [9506](9506-a-game-waited-beside-its-events.md) has a player quit beside a server with every event, from which the next game replays. In a world that was founded with a module, a log that begins at the founding now counts as the state, if the leaver's own does too.
-
 | Rejected, unbuilt | Why |
 |---|---|
 | Wait for a silent taker for the whole minute | A friend that fetches a module and then crashes would cost its host a minute and a false alarm |
 | Go by the ledger's reports | Only seats report, and a seat with no game repeats hashes that it does not hold |
 | Push the state to a server | It takes a new message, and room on a disk whose operator has not asked for that |
 
-**Tests.** `a_host_that_quits_with_the_only_state_says_so…`, `a_leaver_has_nothing_to_say…`, `the_last_player_leaves_with_no_word…`, `a_taker_is_not_taken_to_have_finished…` and `a_leaver_remembers_a_taker…`.
+**Tests.** `a_host_that_quits_with_the_only_state_says_so…`, `a_leaver_has_nothing_to_say…`, `a_taker_is_not_taken_to_have_finished…` and `a_leaver_remembers_a_taker…`.
 
-**Cost.** A holder's leave begins one round trip later, or up to a second if nobody has the state and a member is slow to say so. A taker that crashes within 3 s of its last chunk delays it by up to 13 s. The last player to quit beside servers with no game can now get an error from `leave`, although it has left. A world that is too large for every member to be a link does not ask.
+**Cost.** A holder's leave begins one round trip later, or up to a second if nobody has the state and a member is slow to say so. A taker that crashes within 3 s of its last chunk delays it by up to 13 s. The last player to quit beside servers with no game now gets an error from `leave`, although it has left. A world that is too large for every member to be a link does not ask.

@@ -197,14 +197,9 @@ impl Snapshots {
         }
     }
 
-    pub fn is_only_holder(
-        &mut self,
-        net: &mut Net,
-        ledger: &Ledger,
-        can_replay: bool,
-    ) -> Option<bool> {
+    pub fn is_only_holder(&mut self, net: &mut Net, ledger: &Ledger) -> Option<bool> {
         let heirs = self.heirs.get_or_insert_with(|| Heirs::new(net.now));
-        heirs.are_lacking(net, ledger, |it| self.held.contains(it), can_replay)
+        heirs.are_lacking(net, ledger, |it| self.held.contains(it))
     }
 
     pub fn is_fetching(&self) -> bool {

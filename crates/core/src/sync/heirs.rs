@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::chain::ledger::Ledger;
 use crate::net::Net;
 use crate::params::FULL_MESH;
-use crate::types::{Offer, PeerId, Round, Time};
+use crate::types::{Offer, PeerId, Time};
 use crate::wire::{Message, Object};
 
 /// A game that lags has one of the last so many, and computes the rest.
@@ -21,10 +21,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Heirs {
     began: Time,
     next_question: Time,
-    /// The outlines that it has last asked for.
+    /// The outlines that it has asked for, newest last.
     asked: Vec<Object>,
-    /// What each peer has said that it lacks, or `None` once it has shown one.
-    answers: BTreeMap<PeerId, Option<Vec<Object>>>,
+    /// Whether each peer that has answered has one.
+    answers: BTreeMap<PeerId, bool>,
 }
 
 impl Heirs {
@@ -35,36 +35,22 @@ impl Heirs {
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
         match message {
             Message::Chunk(it) if self.asked.contains(&it.object) => {
-                self.answers.insert(from, None);
+                self.answers.insert(from, true);
             }
-            Message::Missing(object) if self.asked.contains(object) => {
-                if let Some(lacks) = self.answers.entry(from).or_insert(Some(Vec::new())) {
-                    lacks.retain(|it| it != object && self.asked.contains(it));
-                    lacks.push(*object);
-                }
+            Message::Missing(it) if self.asked.last() == Some(it) => {
+                self.answers.entry(from).or_default();
             }
             _ => {}
         }
     }
 
-    /// Whether a peer has what it was asked for, once it has said.
-    fn answer_of(&self, peer: PeerId) -> Option<bool> {
-        match self.answers.get(&peer)? {
-            Some(lacks) => self.asked.iter().all(|it| lacks.contains(it)).then_some(false),
-            None => Some(true),
-        }
-    }
-
     /// Whether others stay and none has a state, while this peer `holds` one. There is no answer until they have had
     /// time for theirs. In a large world it has too few of them as links to tell.
-    ///
-    /// If a game `can_replay` from the founding, a log that begins there is as good as a state.
     pub fn are_lacking(
         &mut self,
         net: &mut Net,
         ledger: &Ledger,
         holds: impl FnMut(&Offer) -> bool,
-        can_replay: bool,
     ) -> Option<bool> {
         let sealed = &ledger.snapshots.sealed;
         let recent = &sealed[sealed.len().saturating_sub(RECENT)..];
@@ -72,8 +58,7 @@ impl Heirs {
             ledger.roster.find(peer).is_some_and(|(_, it)| it.until.is_none())
                 && net.find(peer).is_none_or(|it| !net[it].heartbeat.flags.leaving)
         };
-        let answers =
-            || self.answers.keys().filter(|it| stays(**it)).filter_map(|it| self.answer_of(*it));
+        let answers = || self.answers.iter().filter(|it| stays(*it.0)).map(|it| *it.1);
         if ledger.members() > FULL_MESH || !recent.iter().any(holds) || answers().any(|it| it) {
             return Some(false);
         }
@@ -83,16 +68,15 @@ impl Heirs {
         if net.now >= self.next_question {
             self.next_question = net.now + ASK_EVERY;
             self.asked = recent.iter().map(|it| Object::Snapshot(it.name(), 0)).collect();
-            self.asked.extend(can_replay.then_some(Object::Checkpoint(Round(0), 0)));
-            let question = |&object: &Object| match object {
-                Object::Checkpoint(..) => Message::FetchPast(object, 0, 1),
-                _ => Message::Fetch(object, 0, 1),
-            };
             for &peer in &heard {
-                net.send_messages(peer, None, self.asked.iter().map(question));
+                net.send_messages(
+                    peer,
+                    None,
+                    self.asked.iter().map(|&it| Message::Fetch(it, 0, 1)),
+                );
             }
         }
-        let has_all = heard.iter().all(|it| self.answer_of(*it).is_some());
+        let has_all = heard.iter().all(|it| self.answers.contains_key(it));
         (has_all || net.now.since(self.began) >= PATIENCE).then_some(has_denial)
     }
 }

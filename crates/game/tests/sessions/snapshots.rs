@@ -133,24 +133,3 @@ fn a_game_replays_what_its_peer_has_skipped_if_nobody_has_the_agreed_snapshot() 
         newcomer.crash();
     }
 }
-
-#[test]
-fn the_last_player_leaves_with_no_word_only_if_the_server_has_every_event() {
-    for is_whole in [true, false] {
-        let world = World::busy();
-        let mut options = world.options("ann", None);
-        options.no_game = true;
-        let ann = Node::start(options).unwrap();
-        let [mut bob, mut cat]: [Player; 2] = ["bob", "cat"].map(|it| world.start(it, Some(&ann)));
-        bob.pay(0..600);
-        until!(bob, cat => sealed(bob.node()) > 0 && bob.outcomes().len() == 600);
-        while !is_whole && ann.stats().log.retained_after == Position(0) {
-            flood(&ann, ann.status().position.0 + 100, || {
-                [&mut bob, &mut cat].into_iter().for_each(Player::update)
-            });
-        }
-        cat.crash();
-        let left = bob.node().leave().wait();
-        assert_eq!(matches!(left, Err(murmuration::Stopped::OnlyHolder)), !is_whole, "{left:?}");
-    }
-}
