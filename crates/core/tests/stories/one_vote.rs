@@ -86,7 +86,7 @@ fn a_calm_world_signs_no_precommit_and_one_without_a_fifth_of_its_seats_holds_no
     village.assert_one_world(0..SIZE);
 }
 
-/// A fifth of the seats are late once, in a world whose heartbeats ask to skip over half of the rounds.
+/// A fifth of the seats are late once, and then for long, in a world whose heartbeats ask to skip over half of the rounds.
 #[test]
 fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
     let (mut village, _, others) = town(LedgerVersion::NEWEST);
@@ -109,8 +109,12 @@ fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
     votes_in(10, &[]);
     votes_in(4, &others[37..]);
     votes_in(20, &[]);
-    assert_eq!(votes_in(20, &[]), [false, true]);
+    assert_eq!(votes_in(20, &[]), [true, false]);
     votes_in(40, &[]);
+    assert_eq!(votes_in(20, &[]), [true, false]);
+    votes_in(20, &others[37..]);
+    assert_eq!(votes_in(20, &others[37..]), [false, true]);
+    votes_in(20, &[]);
     assert_eq!(votes_in(20, &[]), [true, false]);
 }
 
