@@ -86,18 +86,29 @@ fn a_calm_world_signs_no_precommit_and_one_without_a_fifth_of_its_seats_holds_no
     village.assert_one_world(0..SIZE);
 }
 
-/// A fifth of the seats are late once, and then for long, in a world whose heartbeats ask to skip over half of the rounds.
+/// A fifth of the seats are late once, and then for long, and then a round is contested, in a world whose heartbeats
+/// ask to skip over half of the rounds.
 #[test]
 fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
     let (mut village, _, others) = town(LedgerVersion::NEWEST);
+    let (contested, spoils) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
     let mut votes_in = |rounds: usize, late: &[usize]| {
         let votes = Rc::new(RefCell::new(BTreeSet::new()));
         let (noted, late) = (votes.clone(), late.to_vec());
+        let (contested, spoils) = (contested.clone(), spoils.clone());
         village.forger = Some(Box::new(move |from, _, frame| match frame {
             Frame::Heartbeat(heartbeat) => heartbeat.skips = 160,
             Frame::Message(Message::Vote { .. }) if late.contains(&from) => *frame = LOST,
             Frame::Message(Message::Vote { vote, .. }) => {
-                noted.borrow_mut().insert((vote.statement.step, memory_of(vote)));
+                let Statement { round, attempt, step, .. } = vote.statement;
+                noted.borrow_mut().insert((step, memory_of(vote)));
+                if spoils.take() {
+                    contested.set(Some(round + 4));
+                }
+                let is_hit = vote.statement.rounds().any(|it| Some(it) == contested.get());
+                if is_hit && (attempt, step) == (0, Step::Prevote) {
+                    *frame = LOST;
+                }
             }
             _ => {}
         }));
@@ -115,6 +126,11 @@ fn a_crowded_world_takes_two_votes_or_one_and_does_not_race_them() {
     votes_in(20, &others[37..]);
     assert_eq!(votes_in(20, &others[37..]), [false, true]);
     votes_in(20, &[]);
+    assert_eq!(votes_in(20, &[]), [true, false]);
+    spoils.set(true);
+    votes_in(8, &[]);
+    assert_eq!(votes_in(20, &[]), [false, true]);
+    votes_in(40, &[]);
     assert_eq!(votes_in(20, &[]), [true, false]);
 }
 

@@ -9,9 +9,9 @@
 //! | Mostly there | Asks its seats to hold their sets, and sends whichever it has first | Those, and a second prevote if its set came between them |
 //! | Always in time | Also keeps the certificate back | A prevote, and a second if its set came later |
 //!
-//! Only the last can lose time, and it ends with the first round that does. Only the second is more work than two
-//! votes, so a crowded world does without it. That takes the last pace while few seats were missing, since a second vote
-//! costs it more than a wait in vain. Journals 5001, 6101 and 9003 have the runs.
+//! Only the last can lose time, so a world with time to spare leaves it at the first round that does. Only the second is
+//! more work than two votes, so a crowded world does without it, and takes the last while few seats were missing. A second
+//! vote costs it more than a wait in vain. Journals 5001, 6101 and 9003 have the runs.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -28,7 +28,7 @@ use crate::wire::Message;
 /// Seats hold their sets while at most so many of the last 8 rounds were sealed before enough had backed them.
 const MISSED_OF_EIGHT: u32 = 2;
 /// Certificates are kept back after so many rounds in which the backers were punctual, at first and after one in
-/// which they were not. However often they are late, that delays at most one round in 350, or e × 128.
+/// which they were not. However often they are late, that delays at most one round in 350 unless the world is crowded.
 const PROBATION_ROUNDS: [u32; 2] = [16, 128];
 /// Seats are asked to hold their sets at least so many rounds before that.
 const NOTICE_ROUNDS: u32 = 6;
