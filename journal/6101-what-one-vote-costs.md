@@ -20,7 +20,7 @@ The first six rounds are all used, and the second is contested.
 
 Among 1,000 real peers that skipped 4 to 7 rounds of 16, stopping the race then put 87 ms on the median and saved no processor time. A hub's own wait also made it call a calm world crowded. So the race again stops only in a world that is slow, or skips over half of the rounds.
 
-Two things stay of the change. Such a world takes one vote after 32 punctual rounds, since one vote alone is less work than two. And its hubs no longer keep certificates back while they ask for no holders.
+Two things stay of the change. Such a world takes one vote after 32 punctual rounds ([and now sooner](9003-one-vote-in-a-crowded-world.md)), since one vote alone is less work than two. And its hubs no longer keep certificates back while they ask for no holders.
 
 ## The profile
 

@@ -9,3 +9,5 @@
 **What stays.** After a crash, or in a page, nothing says that the move was unsent, and such a move is reported as forgotten. A mark that is cleared before each send would cost every move a second sync. The log cannot answer either. A game that replays it already gives the move a later lap at each of its key's turns, so the loss needs a skip to a snapshot, which a peer makes when it lacks those events or is far behind.
 
 **Tests.** `the_moves_under_the_first_topics_other_name_keep_their_order`, now seeded, and `a_move_that_is_unsent_when_its_file_is_closed…`.
+
+**Open.** The outboxes of `82cbe12b` are ordered by their files' times. An independent model that tested this found that a session which ends before its game is ready rewrites one of them, so that it passes for the newer. Moves then came as 4, 5, 6, 1, 2, 3 for all of eight players. The order would have to be stored at the first opening.

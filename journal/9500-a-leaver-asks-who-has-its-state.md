@@ -18,3 +18,5 @@ The leaver also asks each member that stays for the outlines of the last three a
 **Tests.** `a_host_that_quits_with_the_only_state_says_so…`, `a_leaver_has_nothing_to_say…`, `a_taker_is_not_taken_to_have_finished…` and `a_leaver_remembers_a_taker…`.
 
 **Cost.** A holder's leave begins one round trip later, or up to a second if nobody has the state and a member is slow to say so. A taker that crashes within 3 s of its last chunk delays it by up to 13 s. The last player to quit beside servers with no game now gets an error from `leave`, although it has left. A world that is too large for every member to be a link does not ask.
+
+**A cure that was taken back.** A player that quits beside a server with every event is warned, although the next game can replay those. `1f5e026a` let such a log count as the state. An independent model that tested it found that the server may lack a patch's module, so that the last holder left with no word. The needless warning is the lesser fault.
