@@ -36,4 +36,4 @@ So 240 peers pass `skyreach` on two seeds of three with either build, and 300 ar
 **The price.** In a crowded world, an eighth of the seats can delay about three votes in eight by being late, each by 40 ms, the usual lag and the slack. Other worlds keep their probation, which [one test of a slow timer needs](7701-two-changes-that-failed-fault-tests.md).
 
 **A test that pinned the probation.** `a_crowded_world_takes_two_votes_or_one…` demanded two votes 20 to 40 rounds after a brief lateness, and failed. It now demands one vote there, and two while the lateness lasts.
-A model that wrote none of this found that form weaker, since it no longer showed that a world on probation runs no race. So the test also contests a round, and then makes the old demands. For about 30 rounds between those, some seats still sign both kinds of vote.
+A model that wrote none of this found that form weaker, since it no longer showed that a world on probation runs no race. So the test also contests a round, and then makes the old demands. For about 30 rounds between those, some seats still sign both kinds of vote. The test passes even if hubs ask for holders during that probation, probably because seats then hold no sets of their own accord.

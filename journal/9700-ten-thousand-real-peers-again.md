@@ -68,6 +68,19 @@ These are medians over the machines, in cores of 8, from the kernel's counters d
 
 The three peers with the most slow rounds put those down to their own processors. On twelve machines peers waited for a core over 30% of the time, and all of them kept up.
 
+## One machine
+
+The same two builds ran in turn on 32 cores of an AMD EPYC for 20 s, on seeds 97001 to 97003, both without link-time optimisation. No run had a miss or a violation. Other tenants took at most one core, but for 1.9 from the second earlier run of 175.
+
+| Real peers | Earlier: p99 (ms) | Accepted (%); hung calls | Now: p50 (ms) | p99 (ms) | Accepted (%); hung calls | Required |
+|---|---|---|---|---|---|---|
+| 175 | 1,048; 1,013; 791 | 100; none | 568; 549; 538 | **833; 726; 728** | 100; none | No worse: held |
+| 240 | 1,641; 4,127; 2,686 | 99.9, 93.9, 99.9; 0, 447, 0 | 633; 624; 642 | **1,053; 983; 1,218** | 100; none | `skyreach` passes: held |
+| 300 | 3,291; 3,893; 4,339 | 95.3, 96.5, 91.4; 4, 20, 950 | 877; 796; 903 | **1,742; 1,307; 2,857** | 100, 100, 99.8; none | 99.9% and 2,000 ms: **missed on one seed** |
+| 120, with 30 on two cores | 1,200; 2,046; 1,395 | 100; 0, 24, 0 | 809; 697; 604 | **3,606; 1,249; 1,045** | 100; 235, 0, 0 | No hung call: **missed on one seed** |
+
+Neither miss was traced. The second is worse than any earlier run here, so that row shows no gain on these seeds.
+
 ## What stands in the way
 
 - One contested round still delays all later ones by up to 2 s. [9002](9002-drafts-that-wait-for-silent-hubs.md) has what is left of its causes.
