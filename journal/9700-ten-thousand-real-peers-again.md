@@ -81,6 +81,11 @@ The same two builds ran in turn on 32 cores of an AMD EPYC for 20 s, on seeds 97
 
 Neither miss was traced. The second is worse than any earlier run here, so that row shows no gain on these seeds.
 
+## The fuzzer
+
+`fuzz --every-family --max-peers 48 --safety-only` ran 2,085 simulated seeds, from 980000 and 990000. None broke a promise within the assumptions, and nine did beyond them, with too many old disks. Three got stuck with a quorum running, and were not traced.
+Those worlds are too small for hubs, so they do not reach most of these changes.
+
 ## What stands in the way
 
 - One contested round still delays all later ones by up to 2 s. [9002](9002-drafts-that-wait-for-silent-hubs.md) has what is left of its causes.
