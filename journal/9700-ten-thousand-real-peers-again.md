@@ -84,7 +84,7 @@ Neither miss was traced. The second is worse than any earlier run here, so that 
 ## The fuzzer
 
 `fuzz --every-family --max-peers 48 --safety-only` ran 2,085 simulated seeds, from 980000 and 990000. None broke a promise within the assumptions, and nine did beyond them, with too many old disks. Three got stuck with a quorum running, and were not traced.
-Those worlds are too small for hubs, so they do not reach most of these changes.
+Those worlds are too small for hubs, which most of these changes need. With `--large-councils`, all of 60 seeds from 980000 kept every promise and recovered.
 
 ## What stands in the way
 
