@@ -1109,3 +1109,4 @@ These are decisions, measurements and bugs, and they hold unless a later one say
 - [9608](9608-a-pages-key-could-be-evicted.md) A page's only key could be evicted with no word
 - [9609](9609-a-lone-voter-signs-before-it-is-replaced.md) A lone voter signs its end before anyone succeeds it
 - [9700](9700-ten-thousand-real-peers-again.md) Ten thousand real peers again
+- [9701](9701-a-server-that-had-a-copy.md) A test whose server already had the snapshot

@@ -149,6 +149,11 @@ fn a_rescue_never_begins_at_nothing_while_the_world_has_an_agreed_snapshot() {
 
 #[test]
 fn a_server_with_no_game_activates_a_stored_game_from_the_snapshot_that_its_players_hold() {
+    assert!((0..8).any(|_| activates_once_a_holder_is_back()), "the server always had a copy");
+}
+
+/// Returns false if the server has fetched a copy before its players went, and has rightly begun from that.
+fn activates_once_a_holder_is_back() -> bool {
     let world = World::new();
     world.build("market", MARKET);
     let server = world.friend("server", "host --round-ms 50 --voters host --no-game").live();
@@ -166,6 +171,10 @@ fn a_server_with_no_game_activates_a_stored_game_from_the_snapshot_that_its_play
 
     for flag in ["", "--rescue"] {
         let words = format!("game activate market.wasm --data server {flag}");
+        if world.run(&words, b"").is_ok() {
+            assert_eq!(server.playing().turns(), 100);
+            return false;
+        }
         world.fails(&words, "snapshot at position 1,");
     }
     let ann = world.guest("ann", "server").live();
@@ -173,6 +182,7 @@ fn a_server_with_no_game_activates_a_stored_game_from_the_snapshot_that_its_play
         world.run("game activate market.wasm --data server", b"").ok()
     });
     assert_eq!([server.playing().turns(), ann.playing().turns()], [100, 100]);
+    true
 }
 
 #[test]
